@@ -2,10 +2,11 @@
 
 import random
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from rack_driver import EXIT_OTHER, needs_root
+from rack_driver import EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, needs_root
 from test_full_file_system import MIB, fill_file_system, mount_small_file_system  # noqa: F401
 
 
@@ -55,3 +56,57 @@ def test_an_export_to_a_block_device_can_be_imported(rack, tmp_path):
     finally:
         subprocess.run(["losetup", "--detach", device], check=True)
     assert rack.run_command("get", "key").stdout == b"value"
+
+
+@needs_root
+def test_refused_export_keeps_the_backup_on_a_block_device(make_rack, tmp_path):
+    rack = make_rack(1, "32MiB")
+    rack.put_value("key", b"saved", tenant="acme")
+    disk_path = tmp_path / "disk"
+    disk_path.write_bytes(bytes(1 << 20))
+    device = subprocess.check_output(["losetup", "--find", "--show", disk_path], text=True).strip()
+    try:
+        rack.run_command("export", "--all-tenants", device)
+        assert rack.run_command("export", device, check=False).returncode != 0
+        rack.run_command("erase", "key", tenant="acme")
+        result = rack.run_command("import", "--all-tenants", device, check=False)
+    finally:
+        subprocess.run(["losetup", "--detach", device], check=True)
+    assert result.returncode == 0, result.stderr
+    assert rack.get_value("key", tenant="acme") == b"saved"
+
+
+@pytest.fixture
+def block_device(tmp_path):
+    (tmp_path / "disk").write_bytes(bytes(MIB))
+    device = subprocess.check_output(["losetup", "--find", "--show", tmp_path / "disk"],
+                                     text=True).strip()
+    yield Path(device)
+    subprocess.run(["losetup", "--detach", device], check=True)
+
+
+@needs_root
+def test_only_a_complete_export_replaces_the_backup_on_a_block_device(rack, block_device, tmp_path,
+                                                                      monkeypatch):
+    staging_directory = tmp_path / "staging"
+    staging_directory.mkdir()
+    monkeypatch.setenv("TMPDIR", str(staging_directory))
+    rack.put_value("key", b"first", tenant="acme")
+    rack.run_command("export", "--all-tenants", block_device)
+    expected_contents = block_device.read_bytes()
+
+    rack.put_value("large", bytes(MIB))
+    rack.expect_error(EXIT_USAGE, "is an export of all tenants", "export", block_device)
+    rack.expect_error(EXIT_NOT_FOUND, "nothing was exported", "export", block_device, tenant="typo")
+    rack.expect_error(EXIT_OTHER, "the device has only", "export", "--all-tenants", block_device)
+    with block_device.open("wb") as output:
+        result = subprocess.run(rack.build_command("export", "-", tenant="typo"), stdout=output)
+    assert result.returncode == EXIT_NOT_FOUND
+    assert block_device.read_bytes() == expected_contents
+
+    rack.put_value("large", b"second" * 100_000)
+    rack.run_command("export", "--all-tenants", block_device)
+    assert list(staging_directory.iterdir()) == []
+    rack.run_command("erase", "large")
+    rack.run_command("import", "--all-tenants", block_device)
+    assert rack.get_value("large") == b"second" * 100_000

@@ -1,33 +1,12 @@
 """Known issues: a command that fails destroys saved data."""
 
 import socket
-import subprocess
 from contextlib import closing
 
 import pytest
 
 from rack_application import Application
-from rack_driver import BUILD_DIRECTORY, IS_SANITIZED, needs_root, wait_until
-
-
-@needs_root
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="An export writes its header to a device before it has found a value.")
-def test_refused_export_keeps_the_backup_on_a_block_device(make_rack, tmp_path):
-    rack = make_rack(1, "32MiB")
-    rack.put_value("key", b"saved", tenant="acme")
-    disk_path = tmp_path / "disk"
-    disk_path.write_bytes(bytes(1 << 20))
-    device = subprocess.check_output(["losetup", "--find", "--show", disk_path], text=True).strip()
-    try:
-        rack.run_command("export", "--all-tenants", device)
-        assert rack.run_command("export", device, check=False).returncode != 0
-        rack.run_command("erase", "key", tenant="acme")
-        result = rack.run_command("import", "--all-tenants", device, check=False)
-    finally:
-        subprocess.run(["losetup", "--detach", device], check=True)
-    assert result.returncode == 0, result.stderr
-    assert rack.get_value("key", tenant="acme") == b"saved"
+from rack_driver import BUILD_DIRECTORY, IS_SANITIZED, wait_until
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "core/base/file_descriptor.h"
+#include "core/base/units.h"
 #include "core/node/access.h"
 #include "services/support/file_replacement.h"
 #include "tools/cli/backup_export.h"
@@ -66,6 +67,48 @@ Status write_file_atomically(const fs::path& path, const std::function<Status(st
   return replacement.commit(Durability::power_loss);
 }
 
+Status copy_file_contents(std::FILE* input, std::FILE* output, const std::string& output_name) {
+  std::vector<char> buffer(kBackupBlockBytes);
+  while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), input)) {
+    if (std::fwrite(buffer.data(), 1, size, output) != size) break;
+  }
+  if (std::ferror(input) == 0 && std::ferror(output) == 0 && std::fflush(output) == 0) return {};
+  return make_system_error("cannot write " + output_name);
+}
+
+// A device cannot be replaced atomically, so `write` goes to a file in $TMPDIR first. That file
+// stays until the device's copy is durable, so one complete export exists at every moment.
+Status overwrite_block_device(const fs::path& path,
+                              const std::function<Status(std::FILE*)>& write) {
+  const File device(std::fopen(path.c_str(), "r+e"), std::fclose);
+  if (!device) return make_system_error("cannot open " + path.native());
+  const auto device_bytes =
+      static_cast<std::uint64_t>(::lseek(::fileno(device.get()), 0, SEEK_END));
+  if (std::fseek(device.get(), 0, SEEK_SET) != 0)
+    return make_system_error("cannot seek in " + path.native());
+  const fs::path staging_path =
+      fs::temp_directory_path() /
+      concatenate("rackpool-export-", std::hex, get_system_runtime().get_random());
+  RACKPOOL_TRY(write_file_atomically(staging_path, [&](std::FILE* file) -> Status {
+    RACKPOOL_TRY(write(file));
+    const auto export_bytes = static_cast<std::uint64_t>(::ftello(file));
+    if (export_bytes <= device_bytes) return {};
+    return make_error(ErrorCode::io_error,
+                      concatenate("cannot write ", path.native(), ": the export needs ",
+                                  format_size(export_bytes), ", but the device has only ",
+                                  format_size(device_bytes)));
+  }));
+  std::cerr << "Copying " << staging_path.native() << " to " << path.native()
+            << "; the file stays if that fails\n";
+  const File staged_file(std::fopen(staging_path.c_str(), "re"), std::fclose);
+  if (!staged_file) return make_system_error("cannot open " + staging_path.native());
+  RACKPOOL_TRY(write_durably(device.get(), path, [&](std::FILE* file) {
+    return copy_file_contents(staged_file.get(), file, path);
+  }));
+  ::unlink(staging_path.c_str());
+  return {};
+}
+
 class BackupCommand : public Command {
  public:
   void add_options(CLI::App& parser) override {
@@ -97,31 +140,43 @@ class ExportCommand : public BackupCommand {
   Status transfer_values(Node& node, const GlobalOptions& options) override {
     const std::string tenant = has_all_tenants_ ? "" : options.tenant;
     const bool replaces_file = path_ != "-" && fs::is_regular_file(path_);
-    if (replaces_file && !has_all_tenants_ && !options.has_explicit_tenant)
-      RACKPOOL_TRY(check_earlier_tenant(tenant));
+    const bool is_device = path_ != "-" && fs::is_block_file(path_);
+    const std::optional<std::string> earlier_tenant =
+        replaces_file || is_device ? read_earlier_tenant() : std::nullopt;
+    if (earlier_tenant && !has_all_tenants_ && !options.has_explicit_tenant)
+      RACKPOOL_TRY(check_earlier_tenant(*earlier_tenant, tenant));
+    const bool overwrites_device = is_device && earlier_tenant;
     const bool is_file = replaces_file || (path_ != "-" && !fs::exists(path_));
     std::error_code ignored;
     const fs::path spool_directory =
         is_file ? resolve_output_path(path_).parent_path() : fs::temp_directory_path(ignored);
     Result<ExportSummary> summary;
     const auto write_export = [&](std::FILE* file) -> Status {
-      BackupWriter writer(file, file == stdout ? "standard output" : path_);
+      const std::string name = overwrites_device ? "a file in " + spool_directory.native() : path_;
+      BackupWriter writer(file, file == stdout ? "standard output" : name);
       summary = export_values(node, tenant, writer, spool_directory);
       if (!summary) return tl::unexpected(summary.error());
       // The intact values of a damaged pool are exported, but never over an earlier backup.
-      return replaces_file ? summary->completeness : Status();
+      return replaces_file || overwrites_device ? summary->completeness : Status();
     };
-    RACKPOOL_TRY(path_ == "-" ? write_durably(stdout, "standard output", write_export)
-                              : write_file_atomically(path_, write_export));
+    RACKPOOL_TRY(path_ == "-"        ? write_durably(stdout, "standard output", write_export)
+                 : overwrites_device ? overwrite_block_device(path_, write_export)
+                                     : write_file_atomically(path_, write_export));
     std::cerr << "Exported values: " << summary->value_count << '\n';
     return summary->completeness;
   }
 
-  // A forgotten option must not replace the backup of other tenants with that of the default one.
-  [[nodiscard]] Status check_earlier_tenant(const std::string& tenant) const {
+  // Returns nullopt unless `path_` starts with the header of an export.
+  [[nodiscard]] std::optional<std::string> read_earlier_tenant() const {
     const File file(std::fopen(path_.c_str(), "re"), std::fclose);
-    if (!file) return {};
-    const std::string earlier = BackupReader(file.get(), path_).read_header().value_or(tenant);
+    if (!file) return std::nullopt;
+    const Result<std::string> tenant = BackupReader(file.get(), path_).read_header();
+    return tenant ? std::optional(*tenant) : std::nullopt;
+  }
+
+  // A forgotten option must not replace the backup of other tenants with that of the default one.
+  [[nodiscard]] Status check_earlier_tenant(const std::string& earlier,
+                                            const std::string& tenant) const {
     if (earlier == tenant) return {};
     return make_error(
         ErrorCode::invalid_argument,

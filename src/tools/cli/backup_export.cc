@@ -138,7 +138,7 @@ Result<ExportSummary> scan_beside_amender(Node& node, const std::string& tenant,
 
 Result<ExportSummary> export_values(Node& node, const std::string& tenant, BackupWriter& writer,
                                     const std::filesystem::path& spool_directory) {
-  RACKPOOL_TRY(writer.write_header(tenant));
+  writer.set_header(tenant);
   RACKPOOL_ASSIGN(session, node.open_session());
   RecordSpool amendments(spool_directory);
   bool has_amended_value = false;

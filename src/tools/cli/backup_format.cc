@@ -70,13 +70,20 @@ Result<BackupRecord> take_record(std::string_view& payload) {
   return BackupRecord{key, to_bytes(take_bytes(header.value_bytes))};
 }
 
-Status BackupWriter::write_header(std::string_view tenant) {
-  std::fwrite(kMagic.data(), 1, kMagic.size(), file_);
-  return write_block(concatenate(kFormatVersion, tenant));
+void BackupWriter::set_header(std::string_view tenant) {
+  pending_header_ = concatenate(kFormatVersion, tenant);
 }
 
 Status BackupWriter::write_block(std::string_view payload) {
   const std::scoped_lock lock(mutex_);
+  if (!pending_header_.empty()) {
+    std::fwrite(kMagic.data(), 1, kMagic.size(), file_);
+    RACKPOOL_TRY(append_block(std::exchange(pending_header_, {})));
+  }
+  return append_block(payload);
+}
+
+Status BackupWriter::append_block(std::string_view payload) {
   checksum_ = compute_checksum(payload, checksum_);
   const BlockHeader header{payload.size(), checksum_};
   if (std::fwrite(&header, sizeof header, 1, file_) != 1 ||

@@ -47,16 +47,20 @@ class BackupWriter {
  public:
   BackupWriter(std::FILE* file, std::string name) : file_(file), name_(std::move(name)) {}
 
-  [[nodiscard]] Status write_header(std::string_view tenant);
+  // The header is written with the next block, so an export without values writes nothing.
+  void set_header(std::string_view tenant);
   // An empty `payload` ends a section.
   [[nodiscard]] Status write_block(std::string_view payload);
   // Waits for the disk of a file or block device, whose write errors only this reports.
   [[nodiscard]] Status synchronise_file();
 
  private:
+  [[nodiscard]] Status append_block(std::string_view payload);
+
   std::FILE* file_;
   std::string name_;
   std::mutex mutex_;
+  std::string pending_header_;
   std::uint64_t checksum_ = 0;
 };
 
