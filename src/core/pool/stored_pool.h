@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 
 #include "rackpool/result.h"
 
@@ -26,7 +27,9 @@ void write_back_pool(const std::filesystem::path& path);
 // the file is missing, refused or in use. Fails if its disk has lost writes.
 [[nodiscard]] Status synchronise_unused_pool(const std::filesystem::path& path);
 
-// Deletes a regular pool file, unless a node or a pool process writes to it.
-[[nodiscard]] Status remove_unused_pool(const std::filesystem::path& path);
+// Calls `remove_file`, which deletes the regular pool file `path`, while no node can join. Fails
+// with `conflict` instead if the pool holds a value, or a node or a pool process writes to it.
+[[nodiscard]] Status remove_unused_pool(const std::filesystem::path& path,
+                                        const std::function<Status()>& remove_file);
 
 }  // namespace rackpool

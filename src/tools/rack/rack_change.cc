@@ -1,5 +1,7 @@
 #include "tools/rack/rack_change.h"
 
+#include <iostream>
+
 #include "core/base/errors.h"
 #include "core/pool/stored_pool.h"
 #include "services/support/file_replacement.h"
@@ -101,12 +103,31 @@ void RackChange::restore_entries() const {
   }
 }
 
+// Applications and commands can save values as soon as the pool exists.
+bool RackChange::remove_created_pool() const {
+  if (!has_created_memory_pool_ && created_file_.empty()) return true;
+  const fs::path path = has_created_memory_pool_ ? rack_.directory / "pool" : created_file_;
+  const auto remove_file = [&]() -> Status {
+    if (has_created_memory_pool_) return remove_memory_pool(rack_.directory);
+    if (::unlink(path.c_str()) == 0) return {};
+    return make_system_error(concatenate("cannot remove pool file ", path));
+  };
+  const Status status = remove_unused_pool(path, remove_file);
+  if (status) return true;
+  if (has_error(status, ErrorCode::not_found) || has_error(status, ErrorCode::corrupt)) {
+    if (has_created_memory_pool_) std::ignore = remove_file();
+    return true;
+  }
+  std::cerr << "rackpool: warning: kept the new pool for the next start: " << status.error().message
+            << '\n';
+  return false;
+}
+
 void RackChange::roll_back() const {
   restore_processes();
-  if (has_created_memory_pool_) std::ignore = remove_memory_pool(rack_.directory);
-  if (!created_file_.empty()) std::ignore = remove_unused_pool(created_file_);
-  restore_entries();
-  if (is_new_rack()) {
+  const bool keeps_pool = !remove_created_pool();
+  if (!keeps_pool) restore_entries();
+  if (is_new_rack() && !keeps_pool) {
     std::ignore = remove_rack_files(rack_, SnapshotPolicy::keep, /*keeps_pool=*/false);
   } else if (!had_marker_) {
     ::rename(rack_.get_marker_file().c_str(), rack_.get_stopped_marker_file().c_str());

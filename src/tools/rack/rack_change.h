@@ -32,7 +32,8 @@ class RackChange {
                                             const daemon::Settings& settings);
 
   // Stops the processes whose files it created, and restores the pool's location. It deletes only
-  // a pool that it created, and a pool file only if no other process uses that.
+  // a pool that it created. If that holds a value or another process uses it, the rack stays as
+  // after `down --keep-pool`.
   void roll_back() const;
 
  private:
@@ -51,6 +52,8 @@ class RackChange {
 
   void restore_processes() const;
   void restore_entries() const;
+  // Returns false if the pool still exists.
+  [[nodiscard]] bool remove_created_pool() const;
 
   daemon::RackLayout rack_;
   FileDescriptor lock_;
