@@ -96,3 +96,26 @@ def test_image_with_a_damaged_snapshot_record_can_be_pulled_again(cluster):
     containerd.pull_image(reference, True)
     assert hash_data(containerd, reference) == expected
     assert containerd.execute_script(container_id, "cat /file") == "saved\n"
+
+
+def test_image_record_outlasts_a_damaged_top_snapshot_record(cluster):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    image, expected = build_data_image(1)
+    other_reference = cluster.registry.push_image("other", build_data_image(2)[0])
+    containerd.pull_image(other_reference, True, "team-a")
+    reference = cluster.registry.push_image("app", image)
+    containerd.pull_image(reference, True)
+    record = max(rack.directory.glob("nodes/0/snapshots/records/*"))
+    image_records = set(rack.directory.glob("nodes/0/images/records/*"))
+    contents = record.read_bytes()
+    record.write_bytes(b"damaged")
+    restart_node_and_reconnect(rack, containerd)
+    snapshots = Snapshots(rack)
+    with snapshots.channel:
+        snapshots.call_method("Cleanup", "Empty")
+        assert set(rack.directory.glob("nodes/0/images/records/*")) == image_records
+    record.write_bytes(contents)
+    assert hash_data(containerd, reference) == expected
+    containerd.remove_pods_and_images()
+    wait_until(lambda: not all(path.exists() for path in image_records))

@@ -149,11 +149,14 @@ bool ImagePuller::restore_image(const OwnedChain& chain, const registry::Referen
 }
 
 void ImagePuller::release_all_unused_images() {
-  const auto result =
-      snapshots_.reassign_base_snapshots(options_.tenant, [this](const OwnedChain& chain) {
-        return backend_.store->has_owner(chain.tenant, chain.chain_id, image::Owner::snapshotter);
-      });
-  if (!result) spdlog::warn("cannot reassign a snapshot: {}", result.error().error_message());
+  // A damaged record may be the child of any snapshot.
+  if (snapshots_.check_records()) {
+    const auto result =
+        snapshots_.reassign_base_snapshots(options_.tenant, [this](const OwnedChain& chain) {
+          return backend_.store->has_owner(chain.tenant, chain.chain_id, image::Owner::snapshotter);
+        });
+    if (!result) spdlog::warn("cannot reassign a snapshot: {}", result.error().error_message());
+  }
   release_unused_images(backend_.store->list_snapshotter_images());
 }
 
@@ -167,6 +170,8 @@ void ImagePuller::prepare_start(const Pull& pull) const {
 void ImagePuller::release_unused_images(std::span<const OwnedImage> images) {
   const std::lock_guard lock(mutex_);
   unconfirmed_images_.insert(images.begin(), images.end());
+  // A damaged record may refer to any image.
+  if (!snapshots_.check_records()) return;
   // Pulls first: a snapshot is stored before the last pointer to its pull goes.
   std::set<OwnedImage> pulled_images;
   for (const auto& pull : list_existing_pulls()) {

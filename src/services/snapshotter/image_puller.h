@@ -64,7 +64,8 @@ class ImagePuller {
   // That container's start reports any failure.
   void prepare_start(const Pull& pull) const;
 
-  // Releases those of `images`, and of the images of earlier pulls, that nothing refers to.
+  // Releases those of `images`, and of the images of earlier pulls, that nothing refers to. While a
+  // snapshot record is damaged, it leaves them to a later call.
   void release_unused_images(std::span<const OwnedImage> images = {});
   // Takes time in proportion to the number of images.
   void release_all_unused_images();
