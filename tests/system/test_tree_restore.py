@@ -4,6 +4,7 @@ import ctypes
 import hashlib
 import os
 import signal
+import time
 
 import pytest
 
@@ -59,6 +60,27 @@ def test_mount_returns_after_a_start_that_could_not_load_its_tables(
     rack.inject_fault("restart", 0)
     assert (root / "file").read_bytes() == b"contents"
     assert list(root.parent.iterdir()) == [root]
+
+
+@pytest.mark.parametrize("fault", ["missing", "corrupt"])
+def test_mount_returns_after_a_start_during_a_blob_fault(make_rack, registry, fault):
+    rack, image = make_rack(2, "64MiB"), build_image([{"file": b"contents"}])
+    root = rack.mount_image(registry.push_image("app", image))
+    rack.inject_fault("kill", 0)
+    delete_tables(rack)
+    [layer] = image.layers
+    if fault == "missing":
+        registry.get_blob_path(layer.digest).unlink()
+    else:
+        registry.get_blob_path(layer.digest).write_bytes(bytes(layer.size))
+    rack.inject_fault("restart", 0)
+    wait_until(lambda: "cannot restore tree" in rack.read_log(0))
+    # The first attempt in the background fails too.
+    time.sleep(1.5)
+    assert not (root / "file").exists()
+    registry.push_image("app", image)
+    wait_until((root / "file").exists, timeout_s=40)
+    assert (root / "file").read_bytes() == b"contents"
 
 
 def test_outdated_table_serves_a_tree_only_while_the_kernel_has_it_mounted(make_rack, registry):

@@ -173,6 +173,10 @@ std::vector<ImageVersion> Store::find_images(std::string_view tenant,
   return describe_versions(state_->context.catalog.find_records(tenant, reference));
 }
 
+bool Store::has_chain(std::string_view tenant, const Digest& chain_id) const {
+  return state_->context.catalog.find_record(tenant, chain_id) != nullptr;
+}
+
 bool Store::has_owner(std::string_view tenant, const Digest& chain_id, Owner owner) const {
   return std::ranges::any_of(state_->context.catalog.find_records(tenant, chain_id),
                              [&](const RecordPointer& record) {

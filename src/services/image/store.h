@@ -106,6 +106,8 @@ class Store {
   // Returns the tenant's images on this node. It does not access the pool.
   [[nodiscard]] std::vector<ImageVersion> find_images(std::string_view tenant,
                                                       const registry::Reference& reference) const;
+  // Whether the tenant has a record with the chain `chain_id`, as `open_chain` requires.
+  [[nodiscard]] bool has_chain(std::string_view tenant, const Digest& chain_id) const;
   // Whether `owner` keeps any image of the tenant whose layers are the chain `chain_id`.
   [[nodiscard]] bool has_owner(std::string_view tenant, const Digest& chain_id, Owner owner) const;
 

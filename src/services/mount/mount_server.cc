@@ -276,12 +276,12 @@ class MountServer::State {
     if (!pending_numbers_.contains(key)) return false;
     const TreeRecord record = get_record(pending_numbers_.at(key));
     if (record.has_snapshot() || store_.has_owner(key.tenant, key.chain_id, Owner::mount_command)) {
-      const Status status = add_tree(key, lock, stop_token);
+      std::ignore = add_tree(key, lock, stop_token);
       if (!lock) lock.lock();
       if (const auto entry = attachments_.find(key); entry != attachments_.end())
         restore_root(entry);
       if (!pending_numbers_.contains(key)) return false;
-      if (!is_record_unusable(status)) return true;
+      if (store_.has_chain(key.tenant, key.chain_id)) return true;
     }
     record.remove();
     pending_numbers_.erase(key);

@@ -18,6 +18,11 @@ namespace {
 // For the tables of all trees together. The node serves no request meanwhile.
 constexpr Duration kRebuildTimeout = std::chrono::seconds(3);
 
+bool is_record_unusable(const Status& status) {
+  return has_error(status, ErrorCode::not_found) || has_error(status, ErrorCode::corrupt) ||
+         has_error(status, ErrorCode::invalid_argument);
+}
+
 Status restore_tree(image::Store& store, const std::filesystem::path& record_path, bool has_keeper,
                     const std::stop_token& stop_token, std::set<TreeKey>& restored_keys,
                     RestoredTrees& restored) {
@@ -46,11 +51,11 @@ Status restore_tree(image::Store& store, const std::filesystem::path& record_pat
   auto chain = has_keeper ? open_checked_chain(store, key, is_mounted)
                           : open_checked_chain(store, key, {}, stop_token);
   if (!chain) {
-    const Status status = tl::unexpected(chain.error());
-    if (!is_record_unusable(status) && !has_later_tree && (!has_keeper || record.is_current())) {
+    if (!store.has_chain(key.tenant, key.chain_id)) return tl::unexpected(chain.error());
+    if (!has_later_tree && (!has_keeper || record.is_current()))
       restored.pending_numbers.emplace(key, number);
-    }
-    return status;
+    // The code may be that of a registry's response, which says nothing about the record.
+    return make_error(ErrorCode::unavailable, chain.error().describe());
   }
   Tree tree{number, key.tenant, std::move(*chain)};
   const image::FileTree& files = tree.chain.get_tree();
@@ -88,11 +93,6 @@ void discard_ambiguous_numbers(RestoredTrees& restored) {
 }
 
 }  // namespace
-
-bool is_record_unusable(const Status& status) {
-  return has_error(status, ErrorCode::not_found) || has_error(status, ErrorCode::corrupt) ||
-         has_error(status, ErrorCode::invalid_argument);
-}
 
 RestoredTrees restore_trees(image::Store& store,
                             const std::filesystem::directory_iterator& records) {

@@ -17,12 +17,8 @@ struct RestoredTrees {
   std::uint64_t end_number = 0;
 };
 
-// Whether `status` says that a tree's record is damaged, has no image, or does not match its
-// manifest.
-[[nodiscard]] bool is_record_unusable(const Status& status);
-
-// Removes each unusable record. After any other error, the record stays. Unless running containers
-// may need them, it waits only briefly for tables that must be rebuilt.
+// Removes each record that is damaged or has no image. After any other error, the record stays.
+// Unless running containers may need them, it waits only briefly for tables that must be rebuilt.
 [[nodiscard]] RestoredTrees restore_trees(image::Store& store,
                                           const std::filesystem::directory_iterator& records);
 
