@@ -79,6 +79,16 @@ class ErrorPageHandler(MockHandler):
     do_HEAD = do_GET
 
 
+class HeadErrorHandler(MockHandler):
+    def do_HEAD(self):
+        self.send_reply(502, b"", {})
+
+
+class HeadDisconnectHandler(MockHandler):
+    def do_HEAD(self):
+        self.close_connection = True
+
+
 @contextlib.contextmanager
 def start_mock_registry(handler_class):
     with MockRegistry() as server:
@@ -127,6 +137,16 @@ def test_error_page_of_a_mirror_falls_back_to_the_registry(make_rack, registry, 
     with start_mock_registry(ErrorPageHandler) as mirror:
         rack = make_rack(1, "32MiB", config=write_mirror_settings(tmp_path, registry, mirror))
         rack.run_command("pull", registry.push_image("app", build_image([{"file": b"text"}])))
+
+
+@pytest.mark.parametrize("handler_class", [HeadErrorHandler, HeadDisconnectHandler])
+def test_mirror_that_fails_only_head_resolves_the_tag(make_rack, registry, tmp_path, handler_class):
+    with start_mock_registry(handler_class) as mirror:
+        rack = make_rack(1, "32MiB", config=write_mirror_settings(tmp_path, registry, mirror))
+        mirror.add_image("latest", build_image([{"file": b"mirror"}]))
+        reference = registry.push_image("app", build_image([{"file": b"registry"}]))
+        for _ in range(2):
+            assert (rack.mount_image(reference) / "file").read_bytes() == b"mirror"
 
 
 def test_repeated_pull_downloads_no_manifest(make_rack, registry):

@@ -51,15 +51,29 @@ const BlobSink kDiscardingSink = [](Bytes) { return Status{}; };
 struct Client::State {
   explicit State(ClientOptions client_options) : options(std::move(client_options)) {}
 
+  // Whether an attempt that began at `start_time` and has just failed was a long wait.
+  bool has_stalled(TimePoint start_time) const {
+    return std::chrono::steady_clock::now() - start_time >=
+           std::min(options.connect_timeout, options.stall_timeout) / 4;
+  }
+
   // With `prefers_head`, GET follows only if the cache lacks the document or HEAD is refused.
+  // Without `has_retries` it also follows a prompt outage, because the next endpoint may resolve a
+  // tag to another image.
   Attempt<void> attempt_methods(const Endpoint& endpoint, RepositoryRequest request,
-                                bool prefers_head) {
+                                bool prefers_head, bool has_retries) {
     if (request.download.select_head_method(prefers_head)) {
+      const TimePoint start_time = std::chrono::steady_clock::now();
       Attempt<void> result = endpoint_client.attempt_request(endpoint, request);
-      if (result || is_outage(result.error())) return result;
+      if (result) return result;
       const long status = result.error().status;
-      // Repeating a wrong password could only lock the account.
-      if (status == 0 || status == 401) return result;
+      if (is_outage(result.error())) {
+        if (has_retries || has_stalled(start_time) || result.error().retry_after > Duration{})
+          return result;
+      } else if (status == 0 || status == 401) {
+        // Repeating a wrong password could only lock the account.
+        return result;
+      }
       if (status == 200) request.needs_new_token = false;
       request.download.select_head_method(false);
     }
@@ -72,11 +86,10 @@ struct Client::State {
       const std::uint64_t delivered_bytes = request.download.get_delivered_bytes();
       const TimePoint start_time = std::chrono::steady_clock::now();
       // The methods alternate, because a server may fail only for one of them.
-      Attempt<void> result = attempt_methods(endpoint, request, attempt_count % 2 == 1);
+      Attempt<void> result =
+          attempt_methods(endpoint, request, attempt_count % 2 == 1, max_attempt_count > 1);
       stalled_endpoints.record_attempt(
-          endpoint, !result && is_outage(result.error()) &&
-                        std::chrono::steady_clock::now() - start_time >=
-                            std::min(options.connect_timeout, options.stall_timeout) / 4);
+          endpoint, !result && is_outage(result.error()) && has_stalled(start_time));
       const bool has_progressed = request.download.get_delivered_bytes() > delivered_bytes;
       // The sink's failure leaves the delivered bytes unchanged.
       if (request.selection && (has_progressed || (!result && result.error().scope == Scope::call)))
