@@ -14,7 +14,7 @@ from image_builder import build_image
 from outage_faults import inject_outage
 from rack_driver import SOURCE_DIRECTORY, needs_root, wait_until
 from registry_fixtures import Registry
-from test_health import TAINT_CHECK_TIMEOUT_S, fetch_page
+from test_health import MAX_DETECTION_TIME_S, TAINT_CHECK_TIMEOUT_S, fetch_page
 from test_registry_faults import write_mirror_settings
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
 
@@ -65,6 +65,35 @@ def test_degraded_node_with_a_working_mirror_is_healthy(make_rack, registry, tmp
                 status, text = fetch_page(rack, 0)
                 assert status == 200, text
                 time.sleep(0.5)
+
+
+def test_degraded_node_with_a_stalled_mirror_is_healthy(make_rack, registry, tmp_path):
+    with Registry(tmp_path / "mirror") as mirror:
+        rack = make_rack(1, "32MiB", config=write_mirror_settings(tmp_path, registry, mirror))
+        rack.run_command("pull", registry.push_image("app", build_image([{"file": b"text"}])))
+        mirror.stop_server()
+        with socket.create_server(("127.0.0.1", mirror.port)), inject_outage(rack, "cut"):
+            wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 1)
+            # Beyond registry.stall_timeout.
+            for _ in range(32):
+                status, text = fetch_page(rack, 0)
+                assert status == 200, text
+                time.sleep(0.5)
+
+
+@pytest.mark.deadline
+def test_mirror_replaces_a_registry_only_if_it_has_an_image(make_rack, registry, tmp_path):
+    with Registry(tmp_path / "mirror") as mirror:
+        rack = make_rack(1, "32MiB", config=write_mirror_settings(tmp_path, registry, mirror))
+        images = {name: build_image([{name: b"text"}]) for name in ("earlier", "later")}
+        for name, image in images.items():
+            rack.run_command("pull", registry.push_image(name, image))
+        registry.stop_server()
+        with inject_outage(rack, "cut"):
+            wait_until(lambda: "no registry" in fetch_page(rack, 0)[1], MAX_DETECTION_TIME_S, 0.2)
+            assert fetch_page(rack, 0)[0] == 503
+            mirror.push_image("earlier", images["earlier"])
+            wait_until(lambda: fetch_page(rack, 0)[0] == 200)
 
 
 @pytest.mark.deadline

@@ -383,24 +383,24 @@ Status Client::check_blob_access(const Repository& repository, const Keychain& k
                             /*is_probe=*/true);
 }
 
-Status Client::probe_registry(const Repository& repository, const std::stop_token& stop_token) {
+Status Client::probe_endpoint(const Repository& repository, const Keychain& keychain,
+                              const Descriptor& blob, std::size_t endpoint_index,
+                              const std::stop_token& stop_token) {
   RACKPOOL_ASSIGN(endpoints, list_endpoints(state_->options, repository.registry));
-  const Keychain keychain;
-  const std::string resource = "blobs/" + ContentDigest().to_string();
-  for (const Endpoint& endpoint : endpoints) {
-    BlobDownload download(1, {0, 1}, kDiscardingSink, state_->blob_bytes);
-    const Attempt<void> result = state_->endpoint_client.attempt_request(
-        endpoint, {repository, keychain, resource, download, stop_token});
-    if (result || result.error().error.code != ErrorCode::io_error) return {};
-  }
-  return make_error(ErrorCode::io_error, "no endpoint of " + repository.registry + " answers");
+  BlobDownload download(kUnknownSize, {0, 1}, kDiscardingSink, state_->blob_bytes);
+  const Attempt<void> result = state_->endpoint_client.attempt_request(
+      endpoints.at(endpoint_index),
+      {repository, keychain, "blobs/" + blob.digest.to_string(), download, stop_token});
+  return result ? Status{} : tl::unexpected(result.error().error);
 }
 
 EndpointSet Client::describe_endpoints(const std::string& registry) const {
   const auto endpoints =
       list_endpoints(state_->options, registry).value_or(std::vector<Endpoint>());
   if (endpoints.empty() || !endpoints.front().is_mirror) return {};
-  EndpointSet set{.has_several = endpoints.size() > 1};
+  EndpointSet set{.has_several = endpoints.size() > 1,
+                  .count = endpoints.size(),
+                  .mirror_count = endpoints.size() - (endpoints.back().is_mirror ? 0 : 1)};
   for (const Endpoint& endpoint : endpoints)
     set.name_suffix += " " + endpoint.url.get_authority() + endpoint.url.target;
   return set;

@@ -46,6 +46,9 @@ struct EndpointSet {
   // Each server has its own contents and permissions, so one that serves a manifest then proves no
   // access to a blob that another has supplied.
   bool has_several = false;
+  std::size_t count = 1;
+  // The mirrors have the lowest indexes.
+  std::size_t mirror_count = 0;
 };
 
 // Totals since the client was constructed.
@@ -108,9 +111,10 @@ class Client {
                                          const Descriptor& blob,
                                          const std::stop_token& stop_token = {});
 
-  // Fails with `io_error` unless the registry or any of its mirrors answers. The request is
-  // anonymous and names an absent blob, because a refusal is an answer too.
-  [[nodiscard]] Status probe_registry(const Repository& repository,
+  // Makes one attempt to fetch the first byte of `blob` from one endpoint. `endpoint_index` is
+  // below EndpointSet::count.
+  [[nodiscard]] Status probe_endpoint(const Repository& repository, const Keychain& keychain,
+                                      const Descriptor& blob, std::size_t endpoint_index,
                                       const std::stop_token& stop_token);
 
   [[nodiscard]] EndpointSet describe_endpoints(const std::string& registry) const;

@@ -14,8 +14,8 @@ class RegistryProbe {
 
   // A node without images knows no other registry.
   void record_failed_pull(const registry::Repository& repository);
-  // Fails if none of the registries of the latest pulls answered its previous request. It does not
-  // block, and sends each of them the request for the next call.
+  // Fails if each registry of the latest pulls has an endpoint with an outage, and none that
+  // replaces it. It does not block, and sends each endpoint the request for the next call.
   [[nodiscard]] Status check_registries();
 
  private:
@@ -25,13 +25,21 @@ class RegistryProbe {
     Status status;
   };
 
-  void advance_probe(Probe& probe, const registry::Repository& repository);
+  // A repository of a registry, and the records of its latest pulls.
+  struct Target {
+    registry::Repository repository;
+    std::vector<RecordPointer> records;
+  };
+
+  void advance_probe(Probe& probe, const Target& target, std::size_t endpoint_index);
+  // Fails with `not_found` only for a mirror that lacks the images of `target.records`.
+  [[nodiscard]] Status probe_endpoint(const Target& target, std::size_t endpoint_index) const;
 
   Context& context_;
   std::mutex mutex_;
   std::optional<registry::Repository> failed_repository_;
-  // By registry.
-  std::map<std::string, Probe> probes_;
+  // By registry and endpoint index.
+  std::map<std::pair<std::string, std::size_t>, Probe> probes_;
 };
 
 }  // namespace rackpool::image
