@@ -111,9 +111,9 @@ struct AttachedNode {
 
 namespace page_cache {
 
-// Fills `output` from `offset` of `source`. Each missing page is loaded once in the rack, unless
-// its loader fails, stalls or is slow. A full pool never fails a read: the loaded bytes are then
-// returned uncached. It calls the loader on the calling thread and does not read ahead.
+// Fills `output` from `offset` of `source`. Each missing page is loaded once in the rack. A full
+// pool never fails a read: the loaded bytes are then returned uncached. It calls the loader
+// on the calling thread and does not read ahead.
 [[nodiscard]] Result<ReadOutcome> read(Session& session, const PageSource& source,
                                        std::uint64_t offset, MutableBytes output);
 

@@ -155,8 +155,7 @@ rackpool_code rackpool_acquire_lock(rackpool_session* session, const rackpool_ke
 // Always frees `lock`. Fails with RACKPOOL_FENCED if the lock had been lost.
 rackpool_code rackpool_release_lock(rackpool_lock* lock);
 
-// Fills `buffer` from `offset` of `source`. Each missing page is loaded once in the rack, unless
-// its loader fails, stalls or is slow.
+// Fills `buffer` from `offset` of `source`. Each missing page is loaded once in the rack.
 rackpool_code rackpool_read_pages(rackpool_session* session, const rackpool_page_source* source,
                                   uint64_t offset, void* buffer, size_t size);
 
