@@ -234,6 +234,30 @@ TEST_F(TransferTest, ResumesAtRegistryAfterMirrorFails) {
   EXPECT_EQ(server.list_requests().at(0).get_header("range"), "bytes=1000-299999");
 }
 
+TEST_F(TransferTest, UnreadableCaFileOfAMirrorOutranksTheRegistrysRefusal) {
+  MockServer mirror(get_blob_handler());
+  std::atomic<int> status;
+  MockServer server([&](const MockRequest&) { return MockResponse{status}; });
+  options_.hosts[server.get_host()].mirrors = {"https://" + mirror.get_host()};
+  options_.hosts[mirror.get_host()].ca_file = "/dev/null";
+  for (const int refusal : {403, 404}) {
+    status = refusal;
+    EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::io_error, "/dev/null"));
+  }
+}
+
+TEST_F(TransferTest, PermanentErrorOfAMirrorOrUrlIsReportedWithoutARetry) {
+  MockServer failing([](const MockRequest&) { return MockResponse{400}; });
+  MockServer server([](const MockRequest&) { return MockResponse{403}; });
+  MockServer mirrored([](const MockRequest&) { return MockResponse{403}; });
+  options_.hosts[failing.get_host()] = {};
+  options_.hosts[mirrored.get_host()].mirrors = {"http://" + failing.get_host()};
+  EXPECT_THAT(read_blob(mirrored.get_host()), FailsWith(ErrorCode::io_error, "HTTP 400"));
+  descriptor_.urls = {"http://" + failing.get_host() + "/blob"};
+  EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::io_error, "HTTP 400"));
+  EXPECT_EQ(failing.list_requests().size(), 2);
+}
+
 // These tests evaluate the policy only, and open no connection.
 TEST(HostPolicyTest, PermitsPlainHttpOnLoopbackOrWhereConfigured) {
   const ClientOptions options{.hosts = {{"Plain.example:5000", {.allow_plain_http = true}}}};

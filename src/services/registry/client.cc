@@ -34,6 +34,11 @@ bool is_outage(const Failure& failure) {
   return failure.scope == Scope::attempt && failure.error.code == ErrorCode::io_error;
 }
 
+// Whether the endpoint may have the resource despite `failure`, as after a certificate error.
+bool is_inconclusive(const Failure& failure) {
+  return failure.scope == Scope::attempt || failure.error.code == ErrorCode::io_error;
+}
+
 // A manifest or a configuration, and the digest that it was verified against.
 struct Document {
   std::string text;
@@ -112,7 +117,7 @@ struct Client::State {
   }
 
   // Reports the errors of the registry and of `request.urls`, with the first code other than
-  // `not_found`, or else the last mirror's error. An outage of any endpoint makes it an `io_error`,
+  // `not_found`, or else the last mirror's error. An `io_error` of any endpoint takes precedence,
   // because that endpoint may be the only one with the resource. `context` precedes all but the
   // sink's errors.
   Status fetch_from_endpoints(const RepositoryRequest& request, const std::string& context) {
@@ -142,23 +147,25 @@ struct Client::State {
       if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
       const Error& error = result.error().error;
       if (endpoint.descriptor_url) {
-        if (last_error.code == ErrorCode::not_found || is_outage(result.error()))
+        if (last_error.code == ErrorCode::not_found || error.code == ErrorCode::io_error)
           last_error.code = error.code;
         last_error.message += "; " + error.describe();
       } else {
         last_error = add_context(context, error);
       }
-      if (!has_retries && result.error().scope == Scope::attempt && !request.is_probe)
+      if (!has_retries && is_inconclusive(result.error()) && !request.is_probe)
         failed_mirrors.emplace_back(&endpoint, result.error());
     }
     for (auto& [mirror, failure] : failed_mirrors) {
-      if (request.retries_mirrors && options.max_attempt_count > 1) {
+      if (failure.scope == Scope::attempt && request.retries_mirrors &&
+          options.max_attempt_count > 1) {
         auto result = fetch_with_retries(*mirror, request, options.max_attempt_count - 1);
         if (result) return {};
         failure = std::move(result.error());
       }
       if (failure.scope == Scope::call) return tl::unexpected(failure.error);
-      if (is_outage(failure) || !request.retries_mirrors) last_error.code = ErrorCode::io_error;
+      if (failure.error.code == ErrorCode::io_error || !request.retries_mirrors)
+        last_error.code = ErrorCode::io_error;
       last_error.message += "; " + failure.error.describe();
     }
     return tl::unexpected(std::move(last_error));
