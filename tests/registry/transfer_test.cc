@@ -234,6 +234,35 @@ TEST_F(TransferTest, ResumesAtRegistryAfterMirrorFails) {
   EXPECT_EQ(server.list_requests().at(0).get_header("range"), "bytes=1000-299999");
 }
 
+MockResponse serve_blob_prefix(const MockRequest& request, const std::string& blob) {
+  MockResponse response = serve_blob(request, blob);
+  response.sent_byte_count = 120'000;
+  response.stalls = true;
+  return response;
+}
+
+TEST_F(TransferTest, ResumesAtRegistryAfterMirrorStallsWithProgress) {
+  options_.stall_timeout = 1s;
+  MockServer mirror([&](const MockRequest& request) { return serve_blob_prefix(request, blob_); });
+  MockServer server(get_blob_handler());
+  options_.hosts[server.get_host()].mirrors = {mirror.get_host()};
+  EXPECT_THAT(read_blob(server.get_host()), IsOk());
+  EXPECT_FALSE(server.list_requests().empty());
+}
+
+TEST_F(TransferTest, ResumesAtStallingMirrorIfRegistryLacksTheBlob) {
+  options_.stall_timeout = 3s;
+  options_.max_attempt_count = 1;
+  MockServer mirror([&](const MockRequest& request) { return serve_blob_prefix(request, blob_); });
+  MockServer server([](const MockRequest&) { return MockResponse{404}; });
+  options_.hosts[server.get_host()].mirrors = {mirror.get_host()};
+  EXPECT_THAT(get_client().stream_blob(
+                  {server.get_host(), "a"}, {}, descriptor_, [](Bytes) { return Status{}; }, {},
+                  /*retries_mirrors=*/false),
+              IsOk());
+  EXPECT_EQ(server.list_requests().size(), 1);
+}
+
 TEST_F(TransferTest, UnreadableCaFileOfAMirrorOutranksTheRegistrysRefusal) {
   MockServer mirror(get_blob_handler());
   std::atomic<int> status;

@@ -10,6 +10,7 @@ namespace rackpool::registry {
 namespace {
 
 using Scope = Failure::Scope;
+using EndpointFailures = std::vector<std::pair<const Endpoint*, Failure>>;
 
 constexpr std::string_view kManifestTypes =
     "application/vnd.oci.image.index.v1+json, application/vnd.oci.image.manifest.v1+json, "
@@ -85,8 +86,9 @@ struct Client::State {
     return endpoint_client.attempt_request(endpoint, request);
   }
 
+  // With `has_alternative`, a stall ends the retries even if its attempt has delivered bytes.
   Attempt<void> fetch_with_retries(const Endpoint& endpoint, const RepositoryRequest& request,
-                                   unsigned max_attempt_count) {
+                                   unsigned max_attempt_count, bool has_alternative) {
     for (unsigned attempt_count = 1, failure_count = 0;; ++attempt_count) {
       const std::uint64_t delivered_bytes = request.download.get_delivered_bytes();
       const TimePoint start_time = std::chrono::steady_clock::now();
@@ -100,6 +102,10 @@ struct Client::State {
       if (request.selection && (has_progressed || (!result && result.error().scope == Scope::call)))
         request.selection->supplier_indexes.insert(endpoint.index);
       if (result || result.error().scope != Scope::attempt) return result;
+      if (has_alternative && has_progressed && has_stalled(start_time)) {
+        result.error().is_deferred = true;
+        return result;
+      }
       failure_count = has_progressed ? 0 : failure_count + 1;
       if (failure_count >= max_attempt_count || attempt_count == kMaxTotalAttemptCount) {
         result.error().error.message += concatenate(" (after ", attempt_count, " attempts)");
@@ -131,18 +137,20 @@ struct Client::State {
     // A blob is the same at every endpoint, whereas the first one decides what a tag names.
     if (request.resource.starts_with("blobs/")) {
       for (const Endpoint& endpoint : stalled_endpoints.list_alternatives(endpoints)) {
-        const auto result = fetch_with_retries(endpoint, request, 1);
+        const auto result =
+            fetch_with_retries(endpoint, request, 1, endpoint.index != endpoints.back().index);
         if (result) return {};
         if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
       }
     }
     Error last_error{};
-    std::vector<std::pair<const Endpoint*, Failure>> failed_mirrors;
+    EndpointFailures failures;
     for (const Endpoint& endpoint : endpoints) {
       // The next endpoint is a faster retry than a delay at a mirror.
-      const bool has_retries = !endpoint.is_mirror || &endpoint == &endpoints.back();
-      auto result =
-          fetch_with_retries(endpoint, request, has_retries ? options.max_attempt_count : 1);
+      const bool is_last = &endpoint == &endpoints.back();
+      const bool has_retries = !endpoint.is_mirror || is_last;
+      auto result = fetch_with_retries(endpoint, request,
+                                       has_retries ? options.max_attempt_count : 1, !is_last);
       if (result) return {};
       if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
       const Error& error = result.error().error;
@@ -153,17 +161,34 @@ struct Client::State {
       } else {
         last_error = add_context(context, error);
       }
-      if (!has_retries && is_inconclusive(result.error()) && !request.is_probe)
-        failed_mirrors.emplace_back(&endpoint, result.error());
+      if (result.error().is_deferred ||
+          (!has_retries && is_inconclusive(result.error()) && !request.is_probe))
+        failures.emplace_back(&endpoint, result.error());
     }
-    for (auto& [mirror, failure] : failed_mirrors) {
-      if (failure.scope == Scope::attempt && request.retries_mirrors &&
-          options.max_attempt_count > 1) {
-        auto result = fetch_with_retries(*mirror, request, options.max_attempt_count - 1);
+    return retry_endpoints(request, std::move(failures), std::move(last_error));
+  }
+
+  // Gives the endpoints of `failures` their remaining attempts. Those that stall after progress
+  // take turns. Adds the final failures to `last_error`.
+  Status retry_endpoints(const RepositoryRequest& request, EndpointFailures failures,
+                         Error last_error) {
+    for (std::size_t index = 0; index < failures.size(); ++index) {
+      auto [endpoint, failure] = failures[index];
+      const unsigned max_attempt_count =
+          request.retries_mirrors || !endpoint->is_mirror ? options.max_attempt_count : 1;
+      const unsigned attempt_count =
+          std::max(max_attempt_count, 1U) - (failure.is_deferred ? 0 : 1);
+      if (failure.scope == Scope::attempt && attempt_count > 0) {
+        const bool has_alternative = index + 1 < failures.size() && index < kMaxTotalAttemptCount;
+        auto result = fetch_with_retries(*endpoint, request, attempt_count, has_alternative);
         if (result) return {};
         failure = std::move(result.error());
       }
       if (failure.scope == Scope::call) return tl::unexpected(failure.error);
+      if (failure.is_deferred) {
+        failures.emplace_back(endpoint, std::move(failure));
+        continue;
+      }
       if (failure.error.code == ErrorCode::io_error || !request.retries_mirrors)
         last_error.code = ErrorCode::io_error;
       last_error.message += "; " + failure.error.describe();

@@ -21,6 +21,8 @@ struct Failure {
   Duration retry_after{};
   // The HTTP status with which the request for the resource itself failed, or zero.
   long status = 0;
+  // The attempt delivered bytes and then stalled, and other endpoints precede its resumption.
+  bool is_deferred = false;
 };
 
 template <typename T>
