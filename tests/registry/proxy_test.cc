@@ -77,5 +77,17 @@ TEST_F(ProxyTest, LoopbackHostBypassesTheProxy) {
   EXPECT_TRUE(proxy_.list_requests().empty());
 }
 
+TEST_F(ProxyTest, ErrorOmitsThePasswordOfAMalformedProxyUrl) {
+  for (const std::string& url :
+       {"http://user:top#secret@" + proxy_.get_host(), "unknown://user:secret@" + proxy_.get_host(),
+        // libcurl takes the middle of this password for the host.
+        "http://user:top@secret.localhost:0/end@" + proxy_.get_host()}) {
+    set_variable("https_proxy", url);
+    const Status status = read_blob(remote_host_);
+    ASSERT_THAT(status, FailsWith(ErrorCode::io_error, remote_host_));
+    EXPECT_THAT(status.error().message, ::testing::Not(::testing::HasSubstr("secret")));
+  }
+}
+
 }  // namespace
 }  // namespace rackpool::registry::testing

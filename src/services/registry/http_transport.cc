@@ -240,7 +240,10 @@ HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& 
     case CURLE_COULDNT_RESOLVE_HOST:
     case CURLE_COULDNT_CONNECT:
     case CURLE_OPERATION_TIMEDOUT:
-      return fail(TransportFailure::unreachable, message);
+      // `message` may quote a malformed proxy URL, or a part of its password as the proxy's host.
+      return fail(TransportFailure::unreachable,
+                  concatenate(curl_easy_strerror(code),
+                              exchange.uses_proxy ? "; check the node's proxy variables" : ""));
     case CURLE_PEER_FAILED_VERIFICATION:
     case CURLE_SSL_CACERT_BADFILE:
     case CURLE_SSL_CERTPROBLEM:
