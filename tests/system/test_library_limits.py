@@ -1,8 +1,12 @@
 """The library keeps working at a limit, a bad argument or a foreign SIGBUS."""
 
+import resource
+import time
+
 import pytest
 
 from known_issue_fixtures import provide_clients  # noqa: F401
+from rack_driver import list_processes, wait_until
 
 CLIENT_SOURCE = "library.cc"
 
@@ -59,3 +63,31 @@ def test_get_over_tcp_allocates_no_memory(tcp_rack, start_client):
 
 def test_tcp_node_stays_attached_at_descriptor_limit(tcp_rack, start_client):
     assert start_client(tcp_rack, "add_threads_at_descriptor_limit").read_line() == "ok"
+
+
+def test_fenced_tcp_sessions_keep_no_descriptor(tcp_rack, start_client):
+    assert start_client(tcp_rack, "count_descriptors_of_fenced_sessions").read_line() == "0"
+
+
+@pytest.mark.deadline
+def test_call_does_not_wait_for_an_optional_connection(tcp_rack):
+    [pool_pid] = set(list_processes(tcp_rack.directory)) & set(list_processes("rackpool-pool\0"))
+    limits = resource.prlimit(pool_pid, resource.RLIMIT_NOFILE)
+    # New connections stay in the backlog, while existing ones work.
+    resource.prlimit(pool_pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    try:
+        start_time = time.monotonic()
+        tcp_rack.put_value("key", b"value")
+        # Within a lease, as a rollback must be, which makes the same calls.
+        assert time.monotonic() - start_time < 2
+    finally:
+        resource.prlimit(pool_pid, resource.RLIMIT_NOFILE, limits)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the status omits the application")
+def test_heal_accepts_an_application_that_a_cut_has_fenced(rack, start_client):
+    assert start_client(rack, "stay_joined").read_line() == "joined"
+    rack.inject_fault("cut", 1)
+    wait_until(lambda: len(rack.get_status()["nodes"]) == 1)
+    rack.inject_fault("heal", 1)
+    rack.wait_for_state(1, "live")

@@ -37,7 +37,10 @@ void configure_socket(Socket& socket) {
 
 class EventLoop {
  public:
-  EventLoop() : thread_([this] { run(); }) {
+  EventLoop() {
+    // Asio opens a context's descriptors for its first I/O object, and throws if none is free.
+    const asio::steady_timer first_object(context_);
+    thread_ = std::thread([this] { run(); });
     pthread_setname_np(thread_.native_handle(), "pool-server");
   }
   ~EventLoop() { stop(); }

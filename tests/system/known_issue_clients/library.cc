@@ -39,6 +39,30 @@ void rejoin_with_address_space_limit(const Arguments& arguments) {
   print_result(application.node.open_session(3s));
 }
 
+void stay_joined(const Arguments&) {
+  const Application application;
+  print_line("joined");
+  wait_for_end_of_input();
+}
+
+// Prints the number of descriptors that three fenced sessions keep open.
+void count_descriptors_of_fenced_sessions(const Arguments&) {
+  const auto count_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  Application application;
+  std::vector<Session> fenced_sessions;
+  for (int fence_count = 0; fence_count < 3; ++fence_count) {
+    hold_section_until_fenced(application.session);
+    fenced_sessions.push_back(
+        std::exchange(application.session, require_value(application.node.open_session())));
+  }
+  application.node.leave();
+  const auto descriptor_count = count_descriptors();
+  fenced_sessions.clear();
+  print_line(descriptor_count - count_descriptors());
+}
+
 // Threads make calls before and during each fence and rejoin, and once more afterwards.
 void use_sessions_across_fences(const Arguments&) {
   Application application;
@@ -166,6 +190,8 @@ extern "C" void* malloc(std::size_t size) {
 int main(int argument_count, char** words) {
   run_scenario(argument_count, words,
                {{"rejoin_with_address_space_limit", rejoin_with_address_space_limit},
+                {"count_descriptors_of_fenced_sessions", count_descriptors_of_fenced_sessions},
+                {"stay_joined", stay_joined},
                 {"use_sessions_across_fences", use_sessions_across_fences},
                 {"read_pages_at_thread_limit", read_pages_at_thread_limit},
                 {"join_in_deleted_directory", join_in_deleted_directory},

@@ -47,6 +47,8 @@ class DeadlineSocket {
             errno == EINPROGRESS);
   }
 
+  void close() { descriptor_ = {}; }
+
   void set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension) {
     deadline_ = deadline;
     extension_ = extension;
@@ -213,6 +215,11 @@ void Connection::shut_down() {
   const std::scoped_lock lock(transport_->mutex);
   transport_->is_shut_down = true;
   ::shutdown(transport_->socket.get_descriptor(), SHUT_RDWR);
+}
+
+void Connection::close() {
+  const std::scoped_lock lock(transport_->mutex);
+  transport_->socket.close();
 }
 
 tl::unexpected<Error> Connection::describe_failure() const {

@@ -49,6 +49,8 @@ class Connection {
   [[nodiscard]] bool has_peer_closed();
   // Makes the current and all later calls fail. Thread-safe.
   void shut_down();
+  // Releases the descriptor after `shut_down`.
+  void close();
 
  private:
   struct Transport;

@@ -18,6 +18,9 @@ constexpr std::size_t kMaxConnectionCount = 256;
 constexpr std::size_t kMinSparseReadBytes = 32768;
 constexpr std::size_t kMaxEagerConnectionCount = 8;
 constexpr Duration kConnectionRetryInterval = 1s;
+// An optional connection gets this long to open, plus that many of the lease's round trips.
+constexpr Duration kOptionalConnectionTimeout = 250ms;
+constexpr int kOptionalConnectionRoundTrips = 8;
 
 }  // namespace
 
@@ -103,9 +106,17 @@ void TcpLink::provide_connection(std::size_t required_count,
 
 Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& lock) {
   Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(dialer_));
+  const bool is_optional =
+      lease_connection_ != nullptr && connections_.size() > kMinConnectionCount;
   lock.unlock();
-  // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.
-  connection.set_deadline(compute_deadline(), &silence_deadline_);
+  if (is_optional) {
+    // The caller can share another connection, and may have a deadline, as a rollback does.
+    connection.set_deadline(get_system_runtime().get_time() + kOptionalConnectionTimeout +
+                            kOptionalConnectionRoundTrips * latest_round_trip_.load());
+  } else {
+    // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.
+    connection.set_deadline(compute_deadline(), &silence_deadline_);
+  }
   try {
     if (connection.open(join_request_)) return &connection;
   } catch (...) {
@@ -131,6 +142,7 @@ TimePoint TcpLink::compute_deadline() const {
 
 void TcpLink::record_lease_round_trip(TimePoint start) {
   const TimePoint now = get_system_runtime().get_time();
+  latest_round_trip_.store(now - start);
   silence_deadline_.store(add_saturating(now, timeout_));
   baseline_round_trip_.store(std::min(baseline_round_trip_.load(), now - start));
   pacer_.record_delay(now - start - baseline_round_trip_.load());
@@ -170,7 +182,9 @@ bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries,
         connection != nullptr && run_pipeline<Codec>(*connection, entries, timeout_, observer);
     if (is_timed)
       pacer_.record_delay(get_system_runtime().get_time() - start - baseline_round_trip_.load());
-    has_succeeded ? release_connection(connection) : detach();
+    // A detached link hands out no connection, so a failed one is only closed later.
+    if (!has_succeeded) detach();
+    if (connection != nullptr) release_connection(connection);
   }
   return has_succeeded;
 } catch (...) {
@@ -215,6 +229,17 @@ void TcpLink::detach() {
   for (const auto& connection : connections_) connection->shut_down();
   pacer_.stop_pacing();
   waiters_.clear_and_dispose([](Waiter* waiter) { waiter->event.notify_all(); });
+}
+
+bool TcpLink::try_release_mappings() {
+  const std::unique_lock lease_lock(lease_mutex_, std::try_to_lock);
+  if (!lease_lock || !is_detached_.load()) return false;
+  const std::scoped_lock lock(mutex_);
+  if (lease_connection_ != nullptr) lease_connection_->close();
+  for (Connection* const connection : idle_connections_)
+    std::erase_if(connections_, [&](const auto& owner) { return owner.get() == connection; });
+  idle_connections_.clear();
+  return connections_.size() == (lease_connection_ == nullptr ? 0 : 1);
 }
 
 }  // namespace rackpool::tcp

@@ -48,6 +48,8 @@ class TcpLink final : public Link {
   void write_lines(std::span<const LineWrite> writes) override;
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
+  // Closes the sockets and frees the buffers of the connections that no round trip holds.
+  [[nodiscard]] bool try_release_mappings() override;
   void reserve_lease_channel() override;
   void register_thread() override;
   [[nodiscard]] bool has_network_latency() const override { return true; }
@@ -96,6 +98,7 @@ class TcpLink final : public Link {
   Connection* lease_connection_ = nullptr;
   // Its shortest round trip. A node that joins a congested rack sees no short one, hence the limit.
   std::atomic<Duration> baseline_round_trip_{std::chrono::milliseconds(10)};
+  std::atomic<Duration> latest_round_trip_{};
   Pacer pacer_;
   // `timeout_` after the latest answer on the lease connection. Until then the link is not silent.
   std::atomic<TimePoint> silence_deadline_;
