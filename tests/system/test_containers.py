@@ -206,6 +206,25 @@ def test_killing_the_command_removes_its_container(rack, registry):
     assert list_processes(marker) == [] and list_cgroups(bundle.name) == []
 
 
+@pytest.mark.parametrize("is_stopped", [True, False], ids=["stopped", "blocked on its output"])
+def test_down_does_not_depend_on_the_run_process(make_rack, registry, is_stopped):
+    rack, marker = make_rack(1, "64MiB"), uuid.uuid4().hex
+    image = push_shell_image(registry, {"data": bytes(1 << 20)})
+    process = start_shell(rack, image, f"cat /data; sleep 600; : {marker}")
+    try:
+        [bundle] = list_bundles(rack)
+        if is_stopped:
+            process.send_signal(signal.SIGSTOP)
+        rack.run_command("down", "--force", "--keep-pool")
+        assert list_cgroups(bundle.name) == []
+        rack.run_command("up")
+    finally:
+        process.send_signal(signal.SIGCONT)
+        process.communicate(timeout=60)
+    assert process.returncode != 0
+    wait_until(lambda: list_processes(marker) == [])
+
+
 @pytest.mark.parametrize("crash", ["nothing", "node", "everything"])
 def test_down_removes_containers_mounts_and_keepers(create_rack, registry, crash):
     rack = create_rack("a rack, with:odd\\characters" + "-" * 100).start_nodes(nodes=1)

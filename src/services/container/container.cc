@@ -25,7 +25,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr auto kRemovalTimeout = std::chrono::seconds(20);
+constexpr auto kOwnerTimeout = std::chrono::seconds(3);
 constexpr auto kRetryInterval = std::chrono::milliseconds(10);
 
 // A bundle is `containers_directory`/<container id>. It holds runc's state directory too.
@@ -55,7 +55,7 @@ class Bundle {
     return run_process(get_runc_command({"delete", "--force"}));
   }
 
-  // The caller holds the lock.
+  // The caller holds the lock, or has waited `kOwnerTimeout` for it.
   [[nodiscard]] Status remove() const {
     RACKPOOL_TRY(delete_container());
     ::umount2((path_ / kBundleRootName).c_str(), MNT_DETACH);
@@ -203,18 +203,15 @@ void kill_containers(const fs::path& containers_directory) {
 }
 
 Status remove_containers(const fs::path& containers_directory) {
-  const auto deadline = std::chrono::steady_clock::now() + kRemovalTimeout;
   for (const fs::path& path : list_bundles(containers_directory)) {
     const Bundle bundle(path);
-    // A live owner removes the bundle itself. It may not have started the container yet.
-    while (bundle.exists() && !bundle.try_lock()) {
-      if (std::chrono::steady_clock::now() > deadline) {
-        return make_error(ErrorCode::timeout,
-                          concatenate("the process that runs ", path, " did not end within ",
-                                      kRemovalTimeout.count(), " s of its container's SIGKILL"));
-      }
-      std::ignore = bundle.delete_container();
+    // A running owner removes the bundle itself. It may not have started the container yet. One
+    // that is stopped, or blocked on its output, cannot start it once the bundle is gone.
+    std::ignore = bundle.delete_container();
+    const auto deadline = std::chrono::steady_clock::now() + kOwnerTimeout;
+    while (bundle.exists() && !bundle.try_lock() && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kRetryInterval);
+      std::ignore = bundle.delete_container();
     }
     RACKPOOL_TRY(bundle.remove());
   }
