@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 import uuid
 
 import pytest
@@ -11,7 +12,7 @@ import pytest
 from container_fixtures import create_registry, requires_containers  # noqa: F401
 from containerd_fixtures import start_cluster  # noqa: F401
 from image_builder import Entry, build_image
-from rack_driver import EXIT_OTHER, list_processes, wait_until
+from rack_driver import EXIT_OTHER, Rack, list_processes, wait_until
 from test_layer_mounts import mount_snapshot, unpack_image
 from test_snapshot_commits import collect_garbage
 from test_snapshot_service import (  # noqa: F401
@@ -92,13 +93,21 @@ def test_layer_that_was_unpacked_across_a_lost_mount_is_not_committed(snapshots,
     snapshots.commit_snapshot("layer", key)
 
 
-def test_overlay_keeps_its_layers_after_a_commit(cluster, tmp_path):
+@pytest.mark.parametrize("restarts_through_link", [False, True])
+def test_overlay_keeps_its_layers_after_a_commit(cluster, tmp_path, restarts_through_link):
     rack = cluster.start_rack('[images]\nidle_timeout = "0s"\n', nodes=1)
     snapshots, trees = Snapshots(rack), rack.directory / "nodes/0/mount/trees"
     parent = unpack_image(snapshots, cluster.registry, {"file": b"image"})
     with mount_snapshot(snapshots.get_mount("Prepare", "key", parent), tmp_path / "root") as root:
+        if restarts_through_link:
+            (tmp_path / "link").symlink_to(rack.directory)
+            snapshots.channel.close()
+            Rack(tmp_path / "link").inject_fault("restart", 0)
+            snapshots = Snapshots(rack)
         snapshots.commit_snapshot("name", "key")
         collect_garbage(snapshots, {parent, "name"})
+        time.sleep(10 if restarts_through_link else 3)  # Trees close in the background.
+        assert os.listdir(trees)
         assert (root / "file").read_text() == "image"
     wait_until(lambda: not os.listdir(trees))
     snapshots.channel.close()

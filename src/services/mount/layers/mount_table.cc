@@ -52,8 +52,11 @@ std::set<std::uint64_t> list_overlaid_trees(const fs::path& directory) {
     // marker counts unless it is evidently another node's, or that of the tree's own root.
     const fs::path layer = get_bottom_layer(mount);
     const fs::path parent = layer.parent_path();
+    // An earlier process of this node may have had another path to the same directory.
+    std::error_code error;
     const bool is_foreign = layer.is_absolute() && parent.filename() == kLayersName &&
-                            parent.parent_path() != directory;
+                            parent.parent_path() != directory &&
+                            !fs::equivalent(parent.parent_path(), directory, error);
     if (!is_foreign && parent != kLayersName) numbers.insert(parse_tree_number(layer));
   }
   return numbers;
@@ -65,14 +68,16 @@ bool has_bind_mount_of_root(const TreeLayout& tree) {
   // with the same path differs from a copy in the file system that holds its mount point.
   const std::string root_suffix = concatenate('/', kRootsName, '/', tree.name);
   const auto host_devices = list_parent_devices("/proc/self", root_suffix);
+  std::error_code error;
+  // The kernel lists a mount point without symbolic links.
+  const fs::path root = fs::canonical(tree.directory, error).concat(root_suffix);
   const auto is_volume = [&](const fs::path& process_directory, const MountEntry& mount) {
     return !mount.mount_point.ends_with(root_suffix) ||
-           (mount.mount_point == tree.get_root() && !host_devices.empty() &&
+           (mount.mount_point == root && !host_devices.empty() &&
             !std::ranges::includes(host_devices,
                                    list_parent_devices(process_directory, root_suffix)));
   };
   std::set<fs::path> namespace_names;
-  std::error_code error;
   for (const fs::directory_entry& process : fs::directory_iterator("/proc", error)) {
     const fs::path thread = find_live_thread(process.path());
     const fs::path namespace_name = fs::read_symlink(thread / "ns/mnt", error);
