@@ -1,12 +1,14 @@
 """A service that starts before its device or file system exists creates no empty pool."""
 
+import shutil
 import subprocess
 import tempfile
+import uuid
 from pathlib import Path
 
 import pytest
 
-from rack_driver import EXIT_NOT_FOUND, Rack, needs_root
+from rack_driver import EXIT_NOT_FOUND, RACKPOOL, Rack, needs_root
 from stored_files import Machine
 
 pytestmark = needs_root
@@ -45,6 +47,46 @@ def test_restart_replaces_a_missing_pool_file_in_memory(create_rack):
             rack.put_value("key", b"volatile")
             rack.run_command("down", "--keep-pool", reap_timeout=0)
             pool_file.unlink()
+
+
+@pytest.mark.parametrize("pool_file", [None, "/dev/shm/pool"], ids=["memory", "pool-file"])
+def test_pool_that_was_deleted_at_logout_is_not_replaced(create_rack, tmp_path, pool_file):
+    root = create_rack().directory.parent
+    root.chmod(0o777)
+    for name in ("rackpool", "rackpool-node"):
+        shutil.copy(RACKPOOL.with_name(name), root)
+    program = root / "run-unprivileged"
+    program.write_text('#!/bin/sh\nexec setpriv --reuid=65534 --regid=65534 --clear-groups '
+                       f'"{root}/rackpool" "$@"\n')
+    program.chmod(0o755)
+    machine = Machine(tmp_path / "machine", program=program)
+    rack = Rack(root / "unprivileged", machine.program)
+
+    def stop_and_log_out():
+        rack.put_value("key", b"saved")
+        rack.run_command("down", "--keep-pool", reap_timeout=0)
+        # As logind's RemoveIPC, in the machine's own /dev/shm.
+        subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}",
+                        "find", "/dev/shm", "-mindepth", "1", "-delete"], check=True)
+
+    try:
+        rack.start_nodes(1, "16MiB", pool_file=pool_file)
+        stop_and_log_out()
+        for _ in range(2):
+            rack.expect_error(EXIT_NOT_FOUND, "was deleted with its values", "up", nodes=1,
+                              pool_size="16MiB", pool_file=pool_file)
+            rack.run_command("down", "--keep-pool", reap_timeout=0)
+        rack.run_command("down", reap_timeout=0)
+        rack.assert_removed()
+
+        rack.start_nodes(1, "16MiB", pool_file=pool_file)
+        stop_and_log_out()
+        (tmp_path / "machine/boot_id").write_text(f"{uuid.uuid4()}\n")
+        result = rack.run_command("up", nodes=1, pool_size="16MiB", pool_file=pool_file)
+        assert "is gone with its values" in result.stderr
+    finally:
+        rack.run_command("down", reap_timeout=0)
+        machine.close()
 
 
 def test_missing_device_is_not_replaced_by_a_file(create_rack, tmp_path):

@@ -1,6 +1,7 @@
 #include "tools/rack/pool_selection.h"
 
 #include <algorithm>
+#include <iostream>
 
 #include "core/base/errors.h"
 #include "core/node/access.h"
@@ -78,13 +79,34 @@ Status check_can_publish_pool_file(const RackLayout& rack, const fs::path& pool_
                                 pool_file.native(), "; 'rackpool down' deletes a pool in memory"));
 }
 
+// For a rack whose pool in memory, `lost_file`, no longer exists.
+Status check_can_replace_pool(const RackLayout& rack, const fs::path& lost_file) {
+  if (is_pool_of_current_boot(rack)) {
+    return make_error(
+        ErrorCode::not_found,
+        concatenate(
+            "pool file ", lost_file, " was deleted with its values, although the machine ",
+            "has not restarted. systemd does that at logout, unless you run 'loginctl ",
+            "enable-linger' or put pool.file on a disk; run 'rackpool down' to give it up"));
+  }
+  std::cerr << "rackpool: warning: the pool in memory, " << lost_file.native()
+            << ", is gone with its values; creating an empty one\n";
+  return {};
+}
+
 // A service can start before its device exists or its file system is mounted. A new pool would lack
 // the saved values, and containers on any host may still map a device.
 Status check_can_create_pool(const RackLayout& rack, const fs::path& path) {
   if (is_missing(path) && is_below(path, "/dev/") && !is_below(path, "/dev/shm/"))
     return make_error(ErrorCode::not_found, concatenate("device ", path, " is missing"));
   const fs::path used_file = get_published_pool_file(rack);
-  if (used_file.empty() || (is_missing(used_file) && is_pool_file_volatile(rack))) return {};
+  if (used_file.empty()) {
+    const fs::path link = rack.directory / "pool";
+    if (!has_memory_pool_link(rack.directory) || !is_missing(link)) return {};
+    return check_can_replace_pool(rack, rack.directory / fs::read_symlink(link));
+  }
+  if (is_missing(used_file) && is_pool_file_volatile(rack))
+    return check_can_replace_pool(rack, used_file);
   if (!is_missing(path)) {
     // A host without this record cannot tell the device from a new one.
     if (is_same_file(used_file, path)) RACKPOOL_TRY(block_formatting(path));
@@ -173,6 +195,7 @@ Status publish_pool(const RackLayout& rack, const Settings& settings) {
   const bool is_remote = settings.transport == daemon::Transport::tcp;
   if (is_remote) RACKPOOL_TRY(reserve_pool_address(rack));
   if (!settings.pool_file.empty()) RACKPOOL_TRY(publish_pool_file(rack, settings.pool_file));
+  RACKPOOL_TRY(record_pool_boot(rack));
   return is_remote ? Status{} : withdraw_pool_address(rack);
 }
 

@@ -3,6 +3,7 @@
 // Invariants:
 // 1. A rack directory names one pool, from the start that validated it until `down`.
 // 2. No pool is created while it names another, unless that one was in memory and is gone.
+//    For a user other than root, the machine must also have restarted.
 // 3. Its location changes only while no other process of the rack depends on it.
 #pragma once
 

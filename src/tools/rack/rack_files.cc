@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <fstream>
 
 #include "core/base/errors.h"
 #include "core/pool/attached_nodes.h"
@@ -30,6 +31,8 @@ constexpr const char* kAddressName = "pool.address";
 constexpr const char* kCredentialsName = "credentials";
 // An empty file in the nodes directory, which says that the published pool file is not in memory.
 constexpr const char* kDurabilityName = "pool.durable";
+// A file in the nodes directory; see `record_pool_boot`.
+constexpr const char* kBootName = "pool.boot";
 // The marker file's contents if RackPool also created the rack directory.
 constexpr std::string_view kOwnsRackDirectory = "RackPool created this directory and its parent.\n";
 constexpr std::string_view kOwnsNodesDirectory = "RackPool created this directory.\n";
@@ -61,6 +64,13 @@ void withdraw_entry(const RackLayout& rack, const char* name) {
 bool is_in_memory(const fs::path& path) {
   struct statfs file_system = {};
   return ::statfs(path.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
+// Returns an empty string if /proc is not mounted.
+std::string read_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
 }
 
 // Returns the mount points below `directory`, oldest first.
@@ -179,7 +189,8 @@ Status create_process_files(const daemon::ProcessLayout& process,
 }
 
 std::vector<fs::path> list_location_entries(const RackLayout& rack) {
-  std::vector<fs::path> paths{rack.get_nodes_directory() / kDurabilityName};
+  std::vector<fs::path> paths{rack.get_nodes_directory() / kDurabilityName,
+                              rack.get_nodes_directory() / kBootName};
   for (const char* name : {kPoolName, kCredentialsName, kAddressName})
     paths.insert(paths.end(), {rack.get_nodes_directory() / name, rack.directory / name});
   return paths;
@@ -223,6 +234,7 @@ Status withdraw_pool_file(const RackLayout& rack) {
   const AttachedNodes nodes(get_published_pool_file(rack));
   withdraw_entry(rack, kPoolName);
   ::unlink((rack.get_nodes_directory() / kDurabilityName).c_str());
+  ::unlink((rack.get_nodes_directory() / kBootName).c_str());
   if (!was_published) return {};
   return nodes.is_file_missing() ? nodes.fence_all_nodes() : nodes.fence_remaining_applications();
 }
@@ -233,6 +245,16 @@ bool is_pool_file_published(const RackLayout& rack) { return is_published(rack, 
 bool is_pool_file_volatile(const RackLayout& rack) {
   return !fs::exists(rack.get_nodes_directory() / kDurabilityName) &&
          is_in_memory(get_published_pool_file(rack).parent_path());
+}
+
+Status record_pool_boot(const RackLayout& rack) {
+  if (::geteuid() == 0 || !is_in_memory(rack.directory / kPoolName)) return {};
+  return update_file(rack.get_nodes_directory() / kBootName, read_boot_id());
+}
+
+bool is_pool_of_current_boot(const RackLayout& rack) {
+  const Result<std::string> boot_id = daemon::read_file(rack.get_nodes_directory() / kBootName);
+  return boot_id && *boot_id == read_boot_id();
 }
 
 fs::path get_published_pool_file(const RackLayout& rack) {

@@ -45,6 +45,11 @@ namespace rackpool::rack {
 [[nodiscard]] bool is_pool_file_published(const daemon::RackLayout& rack);
 // Whether the published file was in memory, so that a reboot is expected to delete it.
 [[nodiscard]] bool is_pool_file_volatile(const daemon::RackLayout& rack);
+// Records the current boot id if this user is not root and the rack's pool is in memory. At logout,
+// logind's RemoveIPC deletes all files of such a user below /dev/shm.
+[[nodiscard]] Status record_pool_boot(const daemon::RackLayout& rack);
+// Whether `record_pool_boot` has recorded the current boot since the last `withdraw_pool_file`.
+[[nodiscard]] bool is_pool_of_current_boot(const daemon::RackLayout& rack);
 
 [[nodiscard]] Status publish_pool_address(const daemon::RackLayout& rack, std::string_view address,
                                           const std::filesystem::path& credentials_directory);
