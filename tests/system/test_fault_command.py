@@ -140,3 +140,15 @@ def test_bad_fault_arguments_change_nothing(rack):
     rack.expect_error(EXIT_USAGE, "no pool process", "fault", "kill", "--pool")
     rack.expect_error(EXIT_USAGE, "excludes", "fault", "kill", "--all", node=1)
     assert list_processes() == processes
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+@pytest.mark.parametrize("fault", ["cut", "stall"])
+def test_up_succeeds_after_down_with_a_cut_link(make_rack, tmp_path, fault, transport):
+    options = {"pool_file": tmp_path / "pool", "transport": transport}
+    rack = make_rack(2, "32MiB", cache_mode=None, **options)
+    rack.put_value("key", b"saved")
+    rack.inject_fault(fault, 1)
+    rack.run_command("down", reap_timeout=0)
+    rack.run_command("up", **options)
+    assert rack.get_value("key", node=1) == b"saved"

@@ -30,7 +30,8 @@ Status FaultState::apply_fault(LinkFault fault, Duration amount) {
       word.fetch_or(kCut);
       return {};
     case LinkFault::heal:
-      word.fetch_and(kLatencyProfile);
+      // A store into a stopped pool file makes its next start verify the checksum.
+      if ((word.load() & ~kLatencyProfile) != 0) word.fetch_and(kLatencyProfile);
       return {};
     case LinkFault::delay: {
       if (amount < Duration::zero() || amount > kMaxDelay) {

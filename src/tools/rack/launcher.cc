@@ -195,6 +195,16 @@ bool has_pool_entry(const RackLayout& rack) {
   return fs::exists(fs::symlink_status(rack.directory / "pool", error));
 }
 
+// A pool stores the faults of its links, which would otherwise outlast the rack that got them. If
+// the pool cannot be reached, the nodes report that.
+void heal_all_links(const RackLayout& rack, const PoolOptions& options) {
+  Result<Inspector> inspector = Inspector::open({rack.directory});
+  if (!inspector) return;
+  for (std::uint32_t id = 0; id < options.node_count + options.application_count; ++id) {
+    if (!inspector->inject_fault(NodeId{id}, LinkFault::heal)) return;
+  }
+}
+
 Status start_all_processes(RackChange& change, Settings settings) {
   const RackLayout& rack = change.get_rack();
   if (change.had_processes()) {
@@ -221,6 +231,7 @@ Status start_all_processes(RackChange& change, Settings settings) {
     RACKPOOL_TRY(create_pool_process_files(change, settings));
     RACKPOOL_TRY(spawn_pool_process(rack, settings));
   }
+  if (!change.has_created_pool()) heal_all_links(rack, options);
   // The settings file may be that of a rack on several machines.
   settings.pool_address.clear();
   const std::string first_metrics_address = settings.metrics_address;

@@ -105,7 +105,7 @@ void RackChange::restore_entries() const {
 
 // Applications and commands can save values as soon as the pool exists.
 bool RackChange::remove_created_pool() const {
-  if (!has_created_memory_pool_ && created_file_.empty()) return true;
+  if (!has_created_pool()) return true;
   const fs::path path = has_created_memory_pool_ ? rack_.directory / "pool" : created_file_;
   const auto remove_file = [&]() -> Status {
     if (has_created_memory_pool_) return remove_memory_pool(rack_.directory);

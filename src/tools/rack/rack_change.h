@@ -22,6 +22,9 @@ class RackChange {
   [[nodiscard]] bool is_new_rack() const { return !had_marker_ && !was_stopped_; }
   // Whether a node or a pool process had been started since the last `down`.
   [[nodiscard]] bool had_processes() const { return had_processes_; }
+  [[nodiscard]] bool has_created_pool() const {
+    return has_created_memory_pool_ || !created_file_.empty();
+  }
 
   [[nodiscard]] Status create_memory_pool(const PoolOptions& options);
   // `path` is missing, or a blank device.
