@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from rack_driver import EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, needs_root
+from rack_driver import EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, needs_root
 from test_full_file_system import MIB, fill_file_system, mount_small_file_system  # noqa: F401
 
 
@@ -110,3 +110,13 @@ def test_only_a_complete_export_replaces_the_backup_on_a_block_device(rack, bloc
     rack.run_command("erase", "large")
     rack.run_command("import", "--all-tenants", block_device)
     assert rack.get_value("large") == b"second" * 100_000
+
+
+def test_export_on_a_block_device_imports_from_a_pipe(rack):
+    rack.put_value("key", b"saved")
+    export = rack.run_command("export", "-").stdout
+    rack.run_command("erase", "key")
+    rack.run_command("import", "-", input=export.ljust(MIB, b"\xff"))
+    assert rack.get_value("key") == b"saved"
+    for contents in (export.ljust(MIB + 1, b"\0"), (2 * export).ljust(MIB, b"\0")):
+        rack.expect_error(EXIT_CORRUPT, "more bytes follow", "import", "-", input=contents)

@@ -1,4 +1,4 @@
-"""Known issues: `up` of an existing pool file, and `import` from a pipe."""
+"""Known issues: `up` of an existing pool file."""
 
 import subprocess
 
@@ -17,15 +17,6 @@ def test_torn_copy_into_a_stopped_file_on_tmpfs_is_refused(make_rack):
         pool_file.seek(0x401000)
         pool_file.write(bytes(0x100000))
     assert rack.run_command("up", check=False).returncode == EXIT_CORRUPT
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="In a pipe, the bytes after an export count as damage.")
-def test_export_on_a_block_device_imports_from_a_pipe(make_rack):
-    rack = make_rack(1, "16MiB")
-    rack.put_value("key", b"saved")
-    device_contents = rack.run_command("export", "-").stdout.ljust(1 << 20, b"\0")
-    rack.run_command("import", "-", input=device_contents)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False,

@@ -33,9 +33,19 @@ std::uint64_t compute_checksum(std::string_view payload, std::uint64_t previous_
   return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_checksum);
 }
 
-bool is_block_device(std::FILE* file) {
-  struct stat status{};
-  return ::fstat(::fileno(file), &status) == 0 && S_ISBLK(status.st_mode);
+// The rest of a block device's capacity may follow an export, also in a pipe or a copy, which then
+// ends with a whole sector. A second export may not, since its values would be ignored.
+bool has_valid_remainder(std::FILE* file, std::uint64_t export_bytes) {
+  constexpr std::uint64_t kSectorBytes = 512;
+  if (struct stat status{}; ::fstat(::fileno(file), &status) == 0 && S_ISBLK(status.st_mode))
+    return true;
+  std::string buffer(kBackupBlockBytes, 0);
+  std::uint64_t remainder_bytes = 0;
+  while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), file)) {
+    if (remainder_bytes == 0 && buffer.starts_with(kMagic)) return false;
+    remainder_bytes += size;
+  }
+  return remainder_bytes == 0 || (export_bytes + remainder_bytes) % kSectorBytes == 0;
 }
 
 }  // namespace
@@ -165,9 +175,7 @@ Result<bool> BackupReader::read_next_block(std::string& payload) {
   RACKPOOL_TRY(read_bytes(payload.data(), payload.size()));
   checksum_ = compute_checksum(payload, checksum_);
   if (checksum_ != header.checksum) return make_damage_error(" has a wrong checksum");
-  // On a block device, the rest of its capacity follows the export.
-  if (payload.empty() && !has_next_section_ && !is_block_device(file_) &&
-      std::fgetc(file_) != EOF) {
+  if (payload.empty() && !has_next_section_ && !has_valid_remainder(file_, offset_)) {
     return make_damage_error(" ends the export, but more bytes follow");
   }
   return !payload.empty();
