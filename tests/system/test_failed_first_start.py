@@ -1,8 +1,11 @@
-"""A first `up` that fails keeps the values that were saved while it ran."""
+"""A first `up` that fails keeps the values that were saved while it ran, and can be repeated."""
 
 import os
+import re
 import shutil
+import signal
 import socket
+import subprocess
 from contextlib import closing
 
 import pytest
@@ -55,3 +58,28 @@ def test_failed_first_up_keeps_a_value_whose_writer_has_exited(create_rack, tmp_
     assert b"node 1 failed to start" in error_output
     rack.run_command("up", nodes=2, pool_size="32MiB", **options)
     assert rack.get_value("key") == b"saved"
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="LeakSanitizer does not work under strace")
+@pytest.mark.parametrize("has_hard_links", [True, False])
+def test_interrupted_first_start_without_o_tmpfile_can_be_repeated(create_rack, tmp_path,
+                                                                   has_hard_links):
+    directory, trace_path = tmp_path / "nfs", tmp_path / "trace"
+    directory.mkdir()
+    rack, pool_file = create_rack(), directory / "pool"
+
+    def run_up_without_o_tmpfile(*wrapper):
+        result = subprocess.run(
+            ["strace", "-o", trace_path, f"-P{directory}/.", f"-P{pool_file}",
+             "--inject=openat:error=EOPNOTSUPP:when=1",
+             *([] if has_hard_links else ["--inject=link:error=EPERM"]), *wrapper,
+             *rack.build_command("up", nodes=1, pool_size="16MiB", pool_file=pool_file)])
+        assert re.search(r"O_TMPFILE.*INJECTED", trace_path.read_text())
+        return result.returncode
+
+    # The size limit kills the command between the file's creation and its formatting.
+    assert run_up_without_o_tmpfile("prlimit", "--core=0", "--fsize=1000000") == -signal.SIGXFSZ
+    rack.run_command("down", check=False)
+    assert run_up_without_o_tmpfile() == 0
+    rack.put_value("key", b"saved")
+    assert {path.name for path in directory.iterdir()} <= {"pool", "pool.progress"}

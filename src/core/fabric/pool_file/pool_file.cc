@@ -9,6 +9,7 @@
 
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
+#include "core/base/runtime.h"
 #include "core/fabric/link.h"
 #include "core/fabric/pool_file/formatting_claim.h"
 
@@ -155,6 +156,33 @@ Status link_file(int descriptor, const std::filesystem::path& path) {
   return make_system_error(concatenate("cannot create pool file ", path));
 }
 
+// Returns a new name beside `path`, and deletes the files that interrupted creations of `path` have
+// left under such names. A concurrent creation then fails, as one of the two must.
+std::filesystem::path prepare_temporary_path(const std::filesystem::path& path) {
+  const std::string prefix = path.filename().native() + ".rackpool-new-";
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path.parent_path() / ".", error), end;
+       entry != end; entry.increment(error)) {
+    if (entry->path().filename().native().starts_with(prefix)) unlink(entry->path().c_str());
+  }
+  return path.parent_path() / concatenate(prefix, std::hex, get_system_runtime().get_random());
+}
+
+// As `link_file`, for a file that has `temporary_path`. That name may remain.
+Status link_named_file(int descriptor, const std::filesystem::path& temporary_path,
+                       const std::filesystem::path& path) {
+  if (fdatasync(descriptor) == 0) {
+    if (link(temporary_path.c_str(), path.c_str()) == 0) return {};
+    // Without hard links, an empty file keeps the rename from replacing another pool.
+    if (errno != EEXIST && errno != ENOENT &&
+        ProcessLocalDescriptor::open(path, O_RDWR | O_CREAT | O_EXCL) &&
+        rename(temporary_path.c_str(), path.c_str()) == 0) {
+      return {};
+    }
+  }
+  return make_system_error(concatenate("cannot create pool file ", path));
+}
+
 // Returns the cause for refusing the file, or an empty string.
 std::string find_header_problem(const Storage& storage, std::uint64_t format_version,
                                 PoolHeader& header) {
@@ -259,13 +287,20 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
   // A killed process leaves nothing of an unnamed file. Some file systems, such as NFS, have none.
   auto file = ProcessLocalDescriptor::open(path.parent_path() / ".", O_RDWR | O_TMPFILE);
   const bool is_named = !file && errno == EOPNOTSUPP;
-  if (is_named) file = ProcessLocalDescriptor::open(path, O_RDWR | O_CREAT | O_EXCL);
+  const std::filesystem::path temporary_path = is_named ? prepare_temporary_path(path) : "";
+  if (is_named) file = ProcessLocalDescriptor::open(temporary_path, O_RDWR | O_CREAT | O_EXCL);
   if (!file) return make_system_error(concatenate("cannot create pool file ", path));
   Status status = size_file(file.get(), PoolFileLayout(geometry), fill).and_then([&] {
     return format_storage({file.get()}, geometry, fills);
   });
-  if (!status && is_named) unlink(path.c_str());
-  return status && !is_named ? link_file(file.get(), path) : status;
+  if (status) {
+    status =
+        is_named ? link_named_file(file.get(), temporary_path, path) : link_file(file.get(), path);
+  }
+  // NFS would rename a file that is unlinked while it is open.
+  file = {};
+  if (is_named) unlink(temporary_path.c_str());
+  return status;
 }
 
 PoolFile::PoolFile(std::filesystem::path path, ProcessLocalDescriptor descriptor,
