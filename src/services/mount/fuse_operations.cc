@@ -7,6 +7,7 @@
 #include "core/base/units.h"
 #include "services/image/format/erofs_format.h"
 #include "services/mount/layers/metadata_device.h"
+#include "services/mount/layers/process_mounts.h"
 #include "services/mount/prefetch/file_read_ahead.h"
 
 namespace rackpool::mount {
@@ -161,11 +162,26 @@ void read_blocking(FileSystem& file_system, const LayerRead& read, const LayerUs
   ::fuse_reply_err(read.request, EIO);
 }
 
+// A request names only its layer and its thread. That is in a container of a tree, or reads through
+// a `mount` path or a volume.
+const LayerUser& find_reading_user(FileSystem& file_system, const LayerRead& read) {
+  const ServedLayer& layer = *read.layer;
+  const ContainerRoot root = file_system.container_roots.find_root(read.thread_id);
+  if (const LayerUser* user = layer.find_user(root.tree_number)) return *user;
+  const LayerUser& last_user = layer.users.back();
+  if (list_tenants(layer, last_user.tree->tenant).size() == 1) return last_user;
+  for (const MountEntry& mount : read_open_file_mounts(concatenate("/proc/", read.thread_id))) {
+    const std::string lower_paths = mount.get_option("lowerdir");
+    for (const LayerUser& user : layer.users) {
+      if (lower_paths.ends_with(concatenate('/', kMarkerPrefix, user.tree->number))) return user;
+    }
+  }
+  return last_user;
+}
+
 void defer_read(FileSystem& file_system, const LayerRead& read) {
   ++file_system.deferred_read_count;
-  const LayerUser* user =
-      read.layer->find_user(file_system.container_roots.find_root(read.thread_id).tree_number);
-  if (user == nullptr) user = &read.layer->users.back();
+  const LayerUser* const user = &find_reading_user(file_system, read);
   file_system.channel->defer_request({user->tree->tenant, read.layer->number},
                                      [=, &file_system](bool is_dropped) {
                                        if (!is_dropped)

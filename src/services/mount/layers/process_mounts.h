@@ -27,6 +27,9 @@ struct MountEntry {
     const std::filesystem::path& process_directory);
 // Reads the table only up to the root, which is a container's first mount.
 [[nodiscard]] MountEntry read_root_mount(const std::filesystem::path& process_directory);
+// Returns the mounts of the first 1,024 descriptors that are open files, with only `options` set.
+[[nodiscard]] std::vector<MountEntry> read_open_file_mounts(
+    const std::filesystem::path& process_directory);
 // Returns the device numbers of the parents of the mounts whose mount point ends with `suffix`.
 [[nodiscard]] std::set<std::string> list_parent_devices(
     const std::filesystem::path& process_directory, const std::string& suffix);
