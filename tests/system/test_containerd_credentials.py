@@ -129,8 +129,6 @@ def test_late_container_of_an_image_pulled_without_a_pod_uses_its_tenant(cluster
     assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}
 
 
-@pytest.mark.xfail(reason="the namespace `default` is the tenant `snapshotter.tenant`",
-                   raises=AssertionError, strict=True)
 def test_pod_does_not_replace_the_nodes_credentials_for_a_private_image(cluster, node):
     containerd, pod = node
     image, expected = build_data_image(1, 12_000_000)
@@ -143,6 +141,22 @@ def test_pod_does_not_replace_the_nodes_credentials_for_a_private_image(cluster,
     container_id = containerd.start_container(pod, reference, SLEEP)
     fill_pool(cluster.rack)
     assert containerd.execute_script(container_id, "sha256sum /data") == expected
+
+
+def test_pod_does_not_replace_the_auth_file_of_a_pull_that_bypassed_the_proxy(cluster):
+    auth_file = cluster.registry.write_auth_file("alice")
+    cluster.start_rack(f'auth_file = "{auth_file}"', nodes=1, pool_size="32MiB")
+    containerd = cluster.start_containerd(0)
+    pod, (image, expected) = containerd.run_pod(), build_data_image(1, 12_000_000)
+    reference = cluster.registry.push_image("private", image)
+    containerd.pull_image(reference, username="alice", password=USERS["alice"])
+    cluster.permissions["bob"].append("private")
+    pull_as(containerd, "bob", reference, "default")
+    cluster.permissions["bob"].remove("private")
+    cluster.registry.users["alice"] = "rotated"
+    cluster.registry.write_auth_file("alice").replace(auth_file)
+    restart_node_and_reconnect(cluster.rack, containerd)
+    assert list_refetched_repositories(cluster, containerd, pod, reference, expected) == {"private"}
 
 
 def test_removed_image_with_a_shared_base_layer_leaves_no_pull_secret(cluster):

@@ -92,6 +92,8 @@ Result<image::Image> ImagePuller::pull_into_store(Pull& pull,
   request.stop_token = stop_token;
   request.owner = image::Owner::snapshotter;
   request.is_for_start = true;
+  // A namespace can have the name of Options::tenant.
+  request.retains_credentials = !pull.is_for_namespace;
   Result<image::Image> image = backend_.store->pull(request);
   pull.keychain = backend_.registry_client->select_credentials(registry_name, request.keychain);
   return image;

@@ -96,9 +96,11 @@ std::uint64_t Catalog::allocate_sequence() {
 Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
   record.keychain =
       client_.select_credentials(record.reference.repository.registry, record.keychain);
+  if (record.retained_credentials) record.retained_credentials->keychain = record.keychain;
   const std::string name = make_record_name(record);
   const std::lock_guard lock(mutex_);
   RACKPOOL_TRY(share_credentials(record));
+  RACKPOOL_TRY(share_retained_credentials(record, name));
   const auto versions = search_index(record.tenant, hash_reference(record.reference));
   const bool has_moved =
       !versions.empty() && versions[0]->manifest_digest != record.manifest_digest;
@@ -143,6 +145,26 @@ Status Catalog::share_credentials(ImageRecord& record) {
     ImageRecord updated = **other;
     updated.keychain = record.keychain;
     updated.auth_file = record.auth_file;
+    RACKPOOL_TRY(store_record(std::move(updated)));
+  }
+  return {};
+}
+
+Status Catalog::share_retained_credentials(ImageRecord& record, const std::string& name) {
+  const auto entry = entries_.find(name);
+  const RecordPointer previous = entry == entries_.end() ? nullptr : entry->second.record;
+  if (!record.retained_credentials) {
+    if (previous && !previous->is_removed)
+      record.retained_credentials = previous->retained_credentials;
+    return {};
+  }
+  for (const RecordPointer& other : search_index(record.tenant, hash_repository(record))) {
+    if ((other != previous && !other->retained_credentials) ||
+        other->retained_credentials == record.retained_credentials) {
+      continue;
+    }
+    ImageRecord updated = *other;
+    updated.retained_credentials = record.retained_credentials;
     RACKPOOL_TRY(store_record(std::move(updated)));
   }
   return {};

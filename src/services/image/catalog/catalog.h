@@ -70,6 +70,8 @@ class Catalog {
                                                         const Digest& digest,
                                                         std::size_t max_count = SIZE_MAX) const;
   [[nodiscard]] Status share_credentials(ImageRecord& record);
+  // `name` is the file name of `record`.
+  [[nodiscard]] Status share_retained_credentials(ImageRecord& record, const std::string& name);
   [[nodiscard]] Status store_record(ImageRecord record);
   // Replaces the entry's record, in memory only. Null removes it.
   void set_record(const std::string& name, const RecordPointer& record);

@@ -84,6 +84,10 @@ std::string encode_record(const ImageRecord& record) {
                 {"pin", record.encode_owner()},
                 {"sequence", record.sequence},
                 {"is_removed", record.is_removed}};
+  if (const auto& retained = record.retained_credentials) {
+    document["retained_keychain"] = retained->keychain.serialize();
+    document["retained_auth_file"] = retained->auth_file.native();
+  }
   const std::uint64_t checksum = hash_text(encode_document(document), 0);
   document["checksum"] = checksum;
   return encode_document(document);
@@ -106,6 +110,11 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
   record.manifest_digest = get_digest(document.at("manifest_digest"));
   record.keychain = registry::Keychain::parse(document.at("keychain").get<std::string>()).value();
   record.auth_file = document.value("auth_file", "");
+  if (document.contains("retained_keychain")) {
+    record.retained_credentials = PullCredentials{
+        registry::Keychain::parse(document.at("retained_keychain").get<std::string>()).value(),
+        document.value("retained_auth_file", "")};
+  }
   for (const Owner owner : {Owner::mount_command, Owner::snapshotter, Owner::tag}) {
     record.owner = owner;
     if (document.at("pin") == record.encode_owner()) break;

@@ -6,6 +6,14 @@
 
 namespace rackpool::image {
 
+// As in PullRequest.
+struct PullCredentials {
+  registry::Keychain keychain;
+  std::filesystem::path auth_file;
+
+  friend bool operator==(const PullCredentials&, const PullCredentials&) = default;
+};
+
 struct ImageRecord {
   std::string tenant;
   registry::Reference reference;
@@ -14,6 +22,8 @@ struct ImageRecord {
   // Holds only the credentials of the image's registry and of its mirrors.
   registry::Keychain keychain;
   std::filesystem::path auth_file;
+  // Set by a pull with PullRequest::retains_credentials, and replaced only by another one.
+  std::optional<PullCredentials> retained_credentials;
   Owner owner = Owner::tag;
   // Greater for a pull that resolved its reference later. Unique.
   std::uint64_t sequence = 0;

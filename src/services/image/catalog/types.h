@@ -84,6 +84,9 @@ struct PullRequest {
   // Whether a mount follows. The loaded pages then displace those of idle images, and a layer that
   // the tenant has pulled on this node before is not loaded again, even if the pool has lost it.
   bool is_for_start = false;
+  // Whether no pull precedes the image's starts, as for containerd's sandbox image. Its credentials
+  // then outlast the tenant's other pulls, as ImageRecord::retained_credentials.
+  bool retains_credentials = false;
 };
 
 struct ImageLayer {

@@ -88,6 +88,8 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
                      .owner = request.owner,
                      .sequence = context_.catalog.allocate_sequence(),
                      .credentials_sequence = credentials_sequence};
+  if (request.retains_credentials)
+    record.retained_credentials = PullCredentials{request.keychain, request.auth_file};
   for (const registry::Layer& layer : resolved->layers) {
     record.layers.push_back({.blob = layer.blob, .diff_id = layer.diff_id});
   }

@@ -9,13 +9,19 @@ std::string LayerSource::get_name() const {
   return record->reference.repository.to_string() + "@" + layer->blob.digest.to_string();
 }
 
+std::vector<PullCredentials> LayerSource::list_credentials() const {
+  std::vector<PullCredentials> credentials{{record->keychain, record->auth_file}};
+  if (retained_credentials) credentials.push_back(*retained_credentials);
+  if (latest_record) credentials.push_back({latest_record->keychain, latest_record->auth_file});
+  return credentials;
+}
+
 std::size_t LayerSource::hash_credentials() const {
   std::string text;
-  for (const RecordPointer& pull : {record, latest_record}) {
-    if (!pull) continue;
+  for (const PullCredentials& pull : list_credentials()) {
     std::error_code error;
-    const auto write_time = std::filesystem::last_write_time(pull->auth_file, error);
-    text += pull->keychain.serialize() + std::to_string(write_time.time_since_epoch().count());
+    const auto write_time = std::filesystem::last_write_time(pull.auth_file, error);
+    text += pull.keychain.serialize() + std::to_string(write_time.time_since_epoch().count());
   }
   return std::hash<std::string>()(text);
 }
@@ -51,16 +57,15 @@ Status LayerSource::try_credentials(
   };
   const bool starts_with_helper = needs_helper;
   for (const bool uses_helper : {starts_with_helper, !starts_with_helper}) {
-    for (const RecordPointer& pull : {record, latest_record}) {
-      if (!pull) continue;
+    for (const PullCredentials& pull : list_credentials()) {
       // The file may have been deleted since the pull.
       std::error_code error;
       const bool should_load =
-          std::filesystem::is_regular_file(pull->auth_file, error) &&
-          registry::Keychain::uses_helper(pull->auth_file, host) == uses_helper &&
-          loaded_files.insert(pull->auth_file).second;
-      if ((should_load && is_accepted(registry::Keychain::load(pull->auth_file, host))) ||
-          (!uses_helper && is_accepted(pull->keychain))) {
+          std::filesystem::is_regular_file(pull.auth_file, error) &&
+          registry::Keychain::uses_helper(pull.auth_file, host) == uses_helper &&
+          loaded_files.insert(pull.auth_file).second;
+      if ((should_load && is_accepted(registry::Keychain::load(pull.auth_file, host))) ||
+          (!uses_helper && is_accepted(pull.keychain))) {
         needs_helper = uses_helper;
         return status;
       }
@@ -81,8 +86,10 @@ std::vector<LayerSource> list_layer_sources(const Catalog& catalog, std::string_
   for (const RecordPointer& record : catalog.find_records(tenant, diff_id)) {
     const auto layer = std::ranges::find(record->layers, diff_id, &ImageLayer::diff_id);
     if (layer == record->layers.end()) continue;
-    sources_by_blob.try_emplace({record->reference.repository, layer->blob.digest},
-                                LayerSource{record, &*layer});
+    const auto [entry, is_new] = sources_by_blob.try_emplace(
+        {record->reference.repository, layer->blob.digest}, LayerSource{record, &*layer});
+    if (record->retained_credentials)
+      entry->second.retained_credentials = record->retained_credentials;
   }
   std::vector<LayerSource> sources;
   for (auto& [blob, source] : sources_by_blob) {

@@ -13,13 +13,17 @@ struct LayerSource {
   const ImageLayer* layer = nullptr;
   // The tenant's latest pull with credentials from the same registry, or null.
   RecordPointer latest_record;
+  // Of any of the tenant's records with this blob in the same repository.
+  std::optional<PullCredentials> retained_credentials;
 
   // Names the blob in its repository.
   [[nodiscard]] std::string get_name() const;
+  // Returns those of `record`, `retained_credentials`, and those of `latest_record`.
+  [[nodiscard]] std::vector<PullCredentials> list_credentials() const;
   // Changes when the tenant may have other credentials than before.
   [[nodiscard]] std::size_t hash_credentials() const;
   // Calls `attempt` with each of the tenant's credentials until one is not denied: those that the
-  // authentication file holds now, those of the pull, and then the same of `latest_record`.
+  // authentication file holds now, and then those of the pull, for each of `list_credentials`.
   // Credential helpers can block, so they follow the others, unless `needs_helper` is set. The call
   // sets it if only a helper's credentials work. If the registry denies all credentials, it tries
   // without any.
