@@ -117,6 +117,18 @@ def test_volumes_are_writable_unless_read_only(rack, registry, tmp_path):
                      volume=f"{directory}:/v:ro") == "first\n"
 
 
+@pytest.mark.parametrize("parent_path", ["/data", "/data/./", "/other/../data"])
+def test_volume_is_not_hidden_by_a_later_parent(rack, registry, tmp_path, parent_path):
+    for name in ("child", "parent"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "child/file").write_text("original")
+    result = rack.run_command(
+        "run", f"--volume={tmp_path}/child:/data/sub:ro",
+        f"--volume={tmp_path}/parent:{parent_path}", push_shell_image(registry), "--", "sh", "-c",
+        "echo overwritten > /data/sub/file; cat /data/sub/file")
+    assert result.stdout == b"original"
+
+
 def test_container_is_isolated_by_default(rack, registry):
     image = push_shell_image(registry, [
         Entry("null", kind=tarfile.CHRTYPE, device=(1, 3), mode=0o666)])

@@ -88,6 +88,12 @@ void add_volume(const Volume& volume, Json& spec) {
 
 std::vector<Volume> list_volumes(const ContainerOptions& options) {
   std::vector<Volume> volumes = options.volumes;
+  // A mount hides the earlier mounts under its path.
+  std::ranges::stable_sort(volumes, {}, [](const Volume& volume) {
+    // With a trailing separator, all spellings of a path have the same number of components.
+    return std::ranges::distance(
+        (std::filesystem::path("/") / volume.container_path / "").lexically_normal());
+  });
   for (const char* path : {"/etc/hosts", "/etc/resolv.conf"}) {
     if (std::error_code error; options.has_host_network && std::filesystem::exists(path, error))
       volumes.insert(volumes.begin(), {path, path, true});

@@ -39,7 +39,7 @@ struct ContainerOptions {
   bool has_host_network = false;
 };
 
-// Returns `options.volumes`, after those that come with the host's network.
+// Returns `options.volumes`, parents first, after those that come with the host's network.
 [[nodiscard]] std::vector<Volume> list_volumes(const ContainerOptions& options);
 
 // The container's id is the name of `bundle_path`, in which its root is mounted already.
