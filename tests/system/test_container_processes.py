@@ -6,6 +6,8 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
+
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, run_shell, start_shell)
 from rack_driver import is_running, wait_until
@@ -48,3 +50,26 @@ def test_terminal_output_has_no_carriage_return(make_rack, registry, tmp_path, m
     (tmp_path / "runc").chmod(0o700)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
     assert rack.run_command("run", "-t", image, "--", "sh", "-c", "echo line").stdout == b"line\n"
+
+
+@pytest.mark.parametrize("flags, subcommand, exit_code", [
+    (["-t"], "create", 143), (["-t"], "start", 143), ([], "run", 143),
+    (["-t"], "start", 42), ([], "run", 42)])
+def test_signal_before_the_exit_of_runc_is_not_lost(make_rack, registry, tmp_path, monkeypatch,
+                                                    flags, subcommand, exit_code):
+    """With `exit_code` 42, the command has installed its handler before the signal."""
+    rack, image = make_rack(1, "64MiB"), push_shell_image(registry)
+    (tmp_path / "runc").write_text(f"""#!/bin/sh
+        {shutil.which("runc")} "$@" || exit
+        [ "$3" = {subcommand} ] || exit 0
+        [ "$3" = create ] || until [ -e {tmp_path}/ready ]; do sleep 0.01; done
+        kill -TERM $PPID
+        """)
+    (tmp_path / "runc").chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    handler = "trap 'exit 42' TERM;" if exit_code == 42 else ""
+    result = rack.run_command("run", *flags, image, "--", "sh", "-c",
+                              f"{handler} : >/volume/ready; sleep 10 & wait",
+                              volume=f"{tmp_path}:/volume", check=False)
+    assert result.returncode == exit_code, result.stderr
+    assert (tmp_path / "ready").exists() == (subcommand != "create")

@@ -36,6 +36,19 @@ bool is_fatal(int number) {
          !is_signal_ignored(number);
 }
 
+// Whether process `pid` has executed its command, and catches, blocks or ignores signal `number`.
+// Process 1 of a namespace discards a signal that has the default action.
+bool has_signal_disposition(pid_t pid, int number) {
+  std::ifstream status(concatenate("/proc/", pid, "/status"));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("Name:\trunc:[")) return false;
+    const std::string name = line.substr(0, line.find('\t'));
+    if (name != "SigBlk:" && name != "SigIgn:" && name != "SigCgt:") continue;
+    if ((std::strtoull(&line[name.size()], nullptr, 16) >> (number - 1) & 1) != 0) return true;
+  }
+  return false;
+}
+
 class ContainerMonitor {
  public:
   explicit ContainerMonitor(const RuncInvocation& runc) : runc_(runc) {}
@@ -59,14 +72,24 @@ class ContainerMonitor {
         RACKPOOL_TRY(streams_.receive_terminal());
         continue;
       }
-      for (signalfd_siginfo signal{}; ::read(signal_file.get(), &signal, sizeof signal) > 0;)
-        receive_signal(signal);
+      read_signals(signal_file);
       if (fatal_signal_ && Clock::now() >= fatal_signal_->deadline)
         return kSignalExitCodeBase + fatal_signal_->number;
       RACKPOOL_TRY(reap_children());
       if (runc_pid_ == 0 && !has_pending_terminal()) {
-        if (container_pid_ != 0 && std::exchange(needs_start_, false))
-          RACKPOOL_TRY(run_process(runc_.start_arguments));
+        if (container_pid_ != 0 && is_starting_) {
+          read_signals(signal_file);
+          if (runc_.has_terminal && fatal_signal_)
+            return kSignalExitCodeBase + fatal_signal_->number;
+          if (runc_.has_terminal) RACKPOOL_TRY(run_process(runc_.start_arguments));
+          read_signals(signal_file);
+          if (fatal_signal_ && !has_signal_disposition(container_pid_, fatal_signal_->number))
+            return kSignalExitCodeBase + fatal_signal_->number;
+          fatal_signal_.reset();
+          is_starting_ = false;
+          // `read_signals` may have consumed the container's SIGCHLD.
+          RACKPOOL_TRY(reap_children());
+        }
         forward_signals();
       }
       if (exit_code_) streams_.close_terminal_slave();
@@ -92,11 +115,16 @@ class ContainerMonitor {
     return has_started_ && streams_.get_console_descriptor() >= 0;
   }
 
+  void read_signals(const FileDescriptor& signal_file) {
+    for (signalfd_siginfo signal{}; ::read(signal_file.get(), &signal, sizeof signal) > 0;)
+      receive_signal(signal);
+  }
+
   void receive_signal(const signalfd_siginfo& signal) {
     const int number = static_cast<int>(signal.ssi_signo);
     if (number == SIGCHLD) return;
     pending_signals_.push_back(signal);
-    if (container_pid_ != 0 || fatal_signal_ || !is_fatal(number)) return;
+    if ((container_pid_ != 0 && !is_starting_) || fatal_signal_ || !is_fatal(number)) return;
     // A command that has not started has no handler, and as process 1 it would ignore the signal.
     const bool is_before_start = runc_pid_ != 0 && ::access(runc_.state_file.c_str(), F_OK) != 0;
     fatal_signal_ = {number, is_before_start ? Clock::now() : Clock::now() + kFatalSignalTimeout};
@@ -117,7 +145,6 @@ class ContainerMonitor {
       } else if (!(std::ifstream(runc_.pid_file) >> container_pid_) || container_pid_ <= 1) {
         return make_error(ErrorCode::io_error, concatenate("no pid in ", runc_.pid_file));
       }
-      if (has_started_) fatal_signal_.reset();
     }
     if (container_pid_ != 0) exit_code_ = try_reap(container_pid_);
     if (exit_code_) container_pid_ = 0;
@@ -161,7 +188,8 @@ class ContainerMonitor {
   pid_t runc_pid_ = 0;
   pid_t container_pid_ = 0;
   bool has_started_ = false;
-  bool needs_start_ = runc_.has_terminal;
+  // Until the last runc command has exited.
+  bool is_starting_ = true;
   std::optional<int> exit_code_;
   std::vector<signalfd_siginfo> pending_signals_;
   std::optional<FatalSignal> fatal_signal_;
