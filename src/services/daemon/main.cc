@@ -142,8 +142,9 @@ Result<std::uint64_t> get_page_capacity(Node& node, const PoolLocation& location
   return status.capacity_bytes - std::min(PoolTotals(status).value_bytes, status.capacity_bytes);
 }
 
-[[noreturn]] void exit_with_status(const Status& status) {
+[[noreturn]] void exit_with_status(const ProcessLayout& layout, const Status& status) {
   if (!status) spdlog::error(status.error().describe());
+  mount::mask_fuse_mount(layout.get_mount_directory());
   ::_exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
@@ -173,7 +174,7 @@ class Daemon {
             ::access(layout_.get_mount_directory().c_str(), F_OK) != 0) {
           ::unlink(layout_.get_lock_file().c_str());
         }
-        exit_with_status(status);
+        exit_with_status(layout_, status);
       }
     }).detach();
   }
@@ -352,7 +353,7 @@ Status run_daemon(const RackLayout& rack, NodeId node_id) {
   daemon.start_joining(join_options);
   const Status status = daemon.serve_requests(stop_signal);
   daemon.leave_rack();
-  exit_with_status(status);
+  exit_with_status(layout, status);
 }
 
 }  // namespace
@@ -364,5 +365,7 @@ int main(int argc, char** argv) {
     return 2;
   }
   const rackpool::NodeId node_id{static_cast<std::uint32_t>(std::strtoul(argv[2], nullptr, 10))};
-  rackpool::daemon::exit_with_status(rackpool::daemon::run_daemon({argv[1]}, node_id));
+  const rackpool::daemon::RackLayout rack{argv[1]};
+  rackpool::daemon::exit_with_status(rack.get_node(node_id),
+                                     rackpool::daemon::run_daemon(rack, node_id));
 }

@@ -113,8 +113,7 @@ class LeaveCommand : public Command {
   Result<int> run_command(const GlobalOptions& options) override {
     const daemon::RackLayout rack{options.rack_directory};
     RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
-    const daemon::ProcessLayout node = rack.get_node(options.node_id);
-    RACKPOOL_TRY(rack::terminate_processes({&node, 1}));
+    RACKPOOL_TRY(rack::stop_node(rack, options.node_id));
     // The file's last node may have failed to write it, or have been killed during that.
     RACKPOOL_TRY(synchronise_unused_pool(rack.directory / "pool"));
     return 0;

@@ -129,6 +129,16 @@ Status resume_processes(std::span<const ProcessLayout> layouts) {
   return {};
 }
 
+Status stop_node(const daemon::RackLayout& rack, NodeId node_id) {
+  const ProcessLayout node = rack.get_node(node_id);
+  RACKPOOL_TRY(terminate_processes({&node, 1}));
+  if (::access(node.get_mount_directory().c_str(), F_OK) != 0) return {};
+  // The lock excludes the start of a successor, whose mount must stay visible.
+  const Result<FileDescriptor> lock = lock_rack(rack);
+  if (lock && !find_process_id(node)) mount::mask_fuse_mount(node.get_mount_directory());
+  return {};
+}
+
 Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*rack_lock*/,
                         const StopOptions& options) {
   RACKPOOL_TRY(kill_processes(std::array{rack.get_supervisor()}));

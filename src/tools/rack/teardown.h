@@ -17,6 +17,9 @@ namespace rackpool::rack {
 [[nodiscard]] Status pause_processes(std::span<const daemon::ProcessLayout> layouts);
 [[nodiscard]] Status resume_processes(std::span<const daemon::ProcessLayout> layouts);
 
+// Terminates the node, and masks its FUSE mount even if the node was dead or had to be killed.
+[[nodiscard]] Status stop_node(const daemon::RackLayout& rack, NodeId node_id);
+
 struct StopOptions {
   SnapshotPolicy snapshot_policy = SnapshotPolicy::keep;
   // How long to wait for the init process to reap the zombies. Some do so only every few seconds.

@@ -83,6 +83,13 @@ void resume_keeper(const FileDescriptor& connection) {
   if (name && name->starts_with("rackpool-mount")) ::kill(peer.pid, SIGCONT);
 }
 
+// The sticky bit distinguishes the root of the tmpfs from that of the FUSE mount.
+bool is_masked(const fs::path& path) {
+  struct statx status{};
+  return ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MODE, &status) == 0 &&
+         (status.stx_mode & S_ISVTX) != 0;
+}
+
 }  // namespace
 
 bool MountDescriptors::is_aborted() const {
@@ -171,16 +178,14 @@ void run_keeper() {
   }
 }
 
-// The sticky bit distinguishes the root of the tmpfs from that of the FUSE mount.
 void mask_fuse_mount(const fs::path& directory) {
+  if (is_masked(directory / kImagesName)) return;
   ::mount("rackpool", (directory / kImagesName).c_str(), "tmpfs", MS_RDONLY, "size=4k,mode=1700");
 }
 
 Status unmask_fuse_mount(const fs::path& directory) {
   const fs::path path = directory / kImagesName;
-  struct statx status{};
-  while (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MODE, &status) == 0 &&
-         (status.stx_mode & S_ISVTX) != 0) {
+  while (is_masked(path)) {
     if (::umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) != 0)
       return make_system_error(concatenate("unmount the tmpfs on ", path));
   }
