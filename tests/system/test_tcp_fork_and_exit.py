@@ -23,3 +23,13 @@ def test_tcp_node_works_during_exit_if_openssl_was_initialised_first(make_rack, 
                     SOURCE_DIRECTORY / "tests/system/data/load_library_after_openssl.c",
                     "-pthread", "-ldl", "-lcrypto"], check=True)
     assert run_with_timeout([program, LIBRARY, rack.directory], 8) == 0
+
+
+@pytest.mark.deadline
+@pytest.mark.skipif(IS_SANITIZED, reason="the client cannot load a sanitized library")
+def test_thread_frees_no_openssl_state_during_the_cleanup(make_rack, tmp_path):
+    rack, program = make_rack(1, "16MiB", transport="tcp"), tmp_path / "client"
+    subprocess.run(["cc", "-o", program, "-I", SOURCE_DIRECTORY / "include",
+                    SOURCE_DIRECTORY / "tests/system/data/end_thread_during_openssl_cleanup.c",
+                    "-pthread", "-ldl", "-lcrypto"], check=True)
+    assert run_with_timeout([program, LIBRARY, rack.directory], 20) == 0

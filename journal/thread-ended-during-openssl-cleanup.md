@@ -1,0 +1,16 @@
+# A thread that ended during `exit` crashed a TCP application
+
+**Found by** the test of registries and images, a model-run test. A program initialised OpenSSL, loaded the library,
+and returned from `main` while its worker threads were ending. 12 of 1,528 exits crashed.
+
+**Cause.** Each thread that calls a TCP node has OpenSSL state. When it ended during OpenSSL's cleanup, OpenSSL's
+thread destructor and the cleanup both freed that state.
+
+**Fix.** Such a thread waits for the end of the cleanup, which removes the destructor. An exit handler that is
+registered during the cleanup reports that end. Freeing the state after each use instead would clear the
+application's error queue and allocate inside read sections.
+
+**Test.** `test_thread_frees_no_openssl_state_during_the_cleanup`.
+
+**Cost.** An explicit `OPENSSL_cleanup` does not report its end, so the first threads that end after it wait 3 s. The
+race remains if a cleanup takes longer than that.
