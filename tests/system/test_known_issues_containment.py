@@ -12,8 +12,6 @@ from test_full_file_system import MIB, fill_file_system, mount_small_file_system
 CLIENT_SOURCE = "containment.cc"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="The cleaner verifies its copies against the buffer that they came from.")
 def test_stray_store_into_cleaner_buffer_damages_no_saved_value(make_rack, start_client):
     rack = make_rack(1, "64MiB", None)
     assert start_client(rack, "put_interleaved_values").read_line() == "exit code 0"

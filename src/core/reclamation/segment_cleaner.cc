@@ -136,83 +136,96 @@ bool SegmentCleaner::remove_pending() {
            total_bytes + get_block_bytes(objects[count].size_class) <= free_bytes) {
       total_bytes += get_block_bytes(objects[count++].size_class);
     }
-    if (!move_objects(objects.first(count), total_bytes)) return false;
+    if (!move_objects(objects.first(count))) return false;
     objects = objects.subspan(count);
   }
   pending_.clear();
   return true;
 }
 
-bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects,
-                                  std::uint64_t total_bytes) {
+bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects) {
   const PoolOffset begin = layout_.get_segment_offset(get_checked(destination_).id) +
                            get_checked(destination_).permission.sealed_bytes;
+  const Bytes copies = load_copies(objects, begin, copies_);
+  // The bytes of a reused victim would leave the destination without valid headers.
+  if (!check_claim()) return false;
+
+  changes_.clear();
+  PoolOffset offset = begin;
+  for (const LinkedObject& object : objects) {
+    const Slot copy(object.slot.get_tag(), offset, object.size_class);
+    changes_.push_back({WordOperation::Kind::compare_exchange, object.offset, copy.get_word(),
+                        object.slot.get_word()});
+    offset = offset + copy.get_block_bytes();
+  }
+  const std::uint64_t previous_bytes = outcome_.removed_bytes;
+  const bool is_complete = store_copies(objects, begin, copies) && change_slots();
+  if (outcome_.removed_bytes != previous_bytes) RACKPOOL_EVENT(object_moved);
+  add_garbage(get_checked(destination_), copies.size() - (outcome_.removed_bytes - previous_bytes));
+  return is_complete;
+}
+
+Bytes SegmentCleaner::load_copies(std::span<const LinkedObject> objects, PoolOffset begin,
+                                  std::vector<std::byte>& buffer) {
+  std::uint64_t total_bytes = 0;
+  for (const LinkedObject& object : objects) total_bytes += get_block_bytes(object.size_class);
   const std::uint64_t padded_bytes = round_up(total_bytes, kSealBytes);
-  copies_.resize(std::max(copies_.size(), padded_bytes));
+  buffer.resize(std::max(buffer.size(), padded_bytes));
   loads_.clear();
   std::uint64_t position = 0;
   for (const LinkedObject& object : objects) {
     const Slot slot = object.slot;
     if (loads_.empty() || loads_.back().offset + loads_.back().output.size() != slot.get_offset()) {
-      loads_.push_back({slot.get_offset(), std::span(copies_).subspan(position, 0), true});
+      loads_.push_back({slot.get_offset(), std::span(buffer).subspan(position, 0), true});
       if (RACKPOOL_MUTANT(skip_copy_invalidate)) loads_.back().invalidate_first = false;
     }
     position += get_block_bytes(object.size_class);
-    loads_.back().output = {loads_.back().output.data(), copies_.data() + position};
+    loads_.back().output = {loads_.back().output.data(), buffer.data() + position};
   }
   port_.load_batch(loads_);
-  // The bytes of a reused victim would leave the destination without valid headers.
-  if (!check_claim()) return false;
 
-  changes_.clear();
   position = 0;
   for (const LinkedObject& object : objects) {
-    const Slot slot = object.slot;
     const MutableBytes block =
-        std::span(copies_).subspan(position, get_block_bytes(object.size_class));
-    const Slot copy(slot.get_tag(), begin + position, object.size_class);
-    relocate_object(block, slot.get_offset(), copy.get_offset());
-    changes_.push_back(
-        {WordOperation::Kind::compare_exchange, object.offset, copy.get_word(), slot.get_word()});
+        std::span(buffer).subspan(position, get_block_bytes(object.size_class));
+    relocate_object(block, object.slot.get_offset(), begin + position);
     position += block.size();
   }
   if (padded_bytes != total_bytes) {
     const FillerLine line = make_filler_line(begin + total_bytes, padded_bytes - total_bytes);
-    std::memset(&copies_[total_bytes], 0, padded_bytes - total_bytes);
-    std::memcpy(&copies_[total_bytes], line.data(), sizeof line);
+    std::memset(&buffer[total_bytes], 0, padded_bytes - total_bytes);
+    std::memcpy(&buffer[total_bytes], line.data(), sizeof line);
   }
-  const std::uint64_t previous_bytes = outcome_.removed_bytes;
-  const bool is_complete = store_copies(padded_bytes) && change_slots();
-  if (outcome_.removed_bytes != previous_bytes) RACKPOOL_EVENT(object_moved);
-  add_garbage(get_checked(destination_), padded_bytes - (outcome_.removed_bytes - previous_bytes));
-  return is_complete;
+  return std::span(buffer).first(padded_bytes);
 }
 
-bool SegmentCleaner::store_copies(std::uint64_t size) {
-  const PoolOffset begin = layout_.get_segment_offset(get_checked(destination_).id) +
-                           get_checked(destination_).permission.sealed_bytes;
-  port_.store_and_flush({{LineWrite{begin, std::span(copies_).first(size)}}});
+bool SegmentCleaner::store_copies(std::span<const LinkedObject> objects, PoolOffset begin,
+                                  Bytes copies) {
+  port_.store_and_flush({{LineWrite{begin, copies}}});
   port_.barrier();
   if (RACKPOOL_MUTANT(read_back_before_sealing)) {
-    const bool is_intact = verify_copies(begin, size);
-    table_.seal_copies(get_checked(destination_), size);
+    const bool is_intact = verify_copies(objects, begin);
+    table_.seal_copies(get_checked(destination_), copies.size());
     return is_intact;
   }
-  table_.seal_copies(get_checked(destination_), size);
-  return verify_copies(begin, size);
+  table_.seal_copies(get_checked(destination_), copies.size());
+  return verify_copies(objects, begin);
 }
 
-bool SegmentCleaner::verify_copies(PoolOffset begin, std::uint64_t size) {
+bool SegmentCleaner::verify_copies(std::span<const LinkedObject> objects, PoolOffset begin) {
   if (RACKPOOL_MUTANT(skip_copy_read_back)) return true;
+  // Not into `copies_`, where a repeated stray store would cause the same damage again.
+  const Bytes expected = load_copies(objects, begin, expected_copies_);
   bool is_intact = true;
   read_back_.resize(std::max(kReadBackBytes, port_.get_round_trip_bytes()));
-  for (std::uint64_t position = 0; position < size; position += read_back_.size()) {
+  for (std::uint64_t position = 0; position < expected.size(); position += read_back_.size()) {
     const MutableBytes part =
-        std::span(read_back_).first(std::min(read_back_.size(), size - position));
+        std::span(read_back_).first(std::min(read_back_.size(), expected.size() - position));
     port_.load_batch({{CachedLoad{begin + position, part, true}}});
-    is_intact &= std::memcmp(part.data(), &copies_[position], part.size()) == 0;
+    is_intact &= std::memcmp(part.data(), &expected[position], part.size()) == 0;
   }
-  if (!is_intact) damage_.report(begin, size, "copy of a value");
+  // A victim that was reused since the first load differs without any damage.
+  if (!is_intact && check_claim()) damage_.report(begin, expected.size(), "copy of a value");
   return is_intact;
 }
 

@@ -6,6 +6,7 @@
 //    seen the segment closed, and then its own claim. The segment cannot have been reused, because
 //    that resets the claim, and cannot be until the section ends. Any node may overtake a cleaner.
 // 2. A copy is sealed and read back before it is linked, so it is never in this node's fault box.
+//    It is compared with a second load of its source, because private memory is in that box too.
 #pragma once
 
 #include "core/heap/segment_table.h"
@@ -60,13 +61,16 @@ class SegmentCleaner {
   bool check_claim();
   // Each returns whether the victim no longer holds any of the objects.
   bool remove_pending();
-  bool move_objects(std::span<const LinkedObject> objects, std::uint64_t total_bytes);
+  bool move_objects(std::span<const LinkedObject> objects);
   bool change_slots();
   bool open_destination(std::uint64_t min_bytes);
-  // Appends the first `size` bytes of `copies_` to the destination, seals them, and returns whether
-  // they then read back intact.
-  bool store_copies(std::uint64_t size);
-  bool verify_copies(PoolOffset begin, std::uint64_t size);
+  // Loads `objects` into `buffer`, relocated to `begin`. Returns them, padded to kSealBytes.
+  Bytes load_copies(std::span<const LinkedObject> objects, PoolOffset begin,
+                    std::vector<std::byte>& buffer);
+  // Appends `copies` to the destination, which ends at `begin`, seals them, and returns whether
+  // they then read back equal to `objects`.
+  bool store_copies(std::span<const LinkedObject> objects, PoolOffset begin, Bytes copies);
+  bool verify_copies(std::span<const LinkedObject> objects, PoolOffset begin);
   void add_garbage(const Segment& segment, std::uint64_t bytes);
 
   Port& port_;
@@ -90,6 +94,7 @@ class SegmentCleaner {
 
   // Scratch.
   std::vector<std::byte> copies_;
+  std::vector<std::byte> expected_copies_;
   std::vector<std::byte> read_back_;
   std::vector<CachedLoad> loads_;
   std::vector<WordOperation> changes_;
