@@ -31,15 +31,11 @@ def test_many_sessions_stay_within_the_byte_quota(make_rack, start_client):
     assert int(value_bytes) <= max_bytes
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="The private mapping that replaces the pool counts against RLIMIT_DATA.")
 def test_allocation_succeeds_after_leave_under_a_data_limit(make_rack, start_client):
     rack = make_rack(1, "1GiB", None)
     assert start_client(rack, "allocate_after_leave", 512 * MIB).read_line() == "ok"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="The private mapping that replaces the pool counts against RLIMIT_DATA.")
 def test_application_rejoins_after_writer_failure_under_a_data_limit(make_rack, start_client):
     client = start_client(make_rack(1, "1GiB", None), "rejoin_after_fence", 512 * MIB)
     assert client.read_line() == "ok"

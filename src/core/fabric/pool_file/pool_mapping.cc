@@ -382,13 +382,15 @@ void PoolMapping::release_file() {
 
 // The port word is replaced first, so that a thread whose store is lost finds itself detached.
 void PoolMapping::replace() {
+  // Like the shared mapping that it replaces, a MAP_GROWSDOWN area does not count as data. Any
+  // other private writable area would charge the pool's size to RLIMIT_DATA.
+  constexpr long kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_GROWSDOWN;
   for (const MutableBytes range : list_ranges()) {
     if (range.empty()) continue;
     // The system calls themselves, because sanitizers intercept mmap with code that takes locks.
     // After mlockall(MCL_FUTURE), mmap allocates its whole range, but growing an unlocked page
     // allocates nothing.
-    const long page = syscall(SYS_mmap, nullptr, 1L, PROT_READ | PROT_WRITE,
-                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1L, 0L);
+    const long page = syscall(SYS_mmap, nullptr, 1L, PROT_READ | PROT_WRITE, kFlags, -1L, 0L);
     syscall(SYS_munlock, page, 1L);
     long result =
         syscall(SYS_mremap, page, 1L, range.size(), MREMAP_MAYMOVE | MREMAP_FIXED, range.data());
@@ -396,7 +398,7 @@ void PoolMapping::replace() {
     if (result == -1) {
       syscall(SYS_munmap, page, 1L);
       result = syscall(SYS_mmap, range.data(), range.size(), PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1L, 0L);
+                       kFlags | MAP_FIXED, -1L, 0L);
     }
     // Returning to the interrupted store would break the revocation.
     if (result == -1) std::abort();
