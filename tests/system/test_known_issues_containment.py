@@ -20,8 +20,6 @@ def test_stray_store_into_cleaner_buffer_damages_no_saved_value(make_rack, start
     assert start_client(rack, "count_lost_values").read_line() == "0"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A session keeps its reserved bytes across samples of the quota.")
 def test_many_sessions_stay_within_the_byte_quota(make_rack, start_client):
     rack = make_rack(1, "256MiB", None, tenant_quota_percent=25, index_capacity=400_000)
     # The quota, 3% of the pool, and a segment each for the daemon and the two applications.

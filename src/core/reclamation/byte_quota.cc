@@ -83,10 +83,24 @@ ByteQuota::ByteQuota(Port& port, const Layout& layout, Runtime& runtime, Segment
       is_enabled_(layout.parameters.tenant_quota_percent != 100),
       quota_bytes_(get_pool_bytes(layout)) {}
 
-std::uint64_t ByteQuota::reserve_bytes(std::uint64_t min_bytes) {
-  const auto bytes = static_cast<std::int64_t>(std::max(min_bytes, reservation_bytes_));
-  if (unreserved_bytes_.fetch_sub(bytes) < bytes) needs_sample_.store(true);
-  return bytes;
+// A session's reservations double, so that many idle sessions hold no more of the budget than they
+// have written.
+void ByteQuota::Writer::renew_reservation(std::uint64_t min_bytes) {
+  if (const std::uint64_t generation = quota_.generation_.load(); generation != generation_) {
+    generation_ = generation;
+    reserved_bytes_ = 0;
+    total_reserved_bytes_ = 0;
+  }
+  const std::uint64_t bytes =
+      std::max(min_bytes, std::min(total_reserved_bytes_, quota_.reservation_bytes_));
+  quota_.reserve_bytes(bytes);
+  reserved_bytes_ += bytes;
+  total_reserved_bytes_ += bytes;
+}
+
+void ByteQuota::reserve_bytes(std::uint64_t bytes) {
+  const auto signed_bytes = static_cast<std::int64_t>(bytes);
+  if (unreserved_bytes_.fetch_sub(signed_bytes) < signed_bytes) needs_sample_.store(true);
 }
 
 // The bytes may have been reserved before the latest sample, hence the limit.
@@ -279,6 +293,7 @@ void ByteQuota::update_sample(bool is_in_section, bool needs_tenants) {
   tracked_mask_.store(tracked_mask);
   max_unreserved_bytes_.store(static_cast<std::int64_t>(default_account_.budget_bytes));
   unreserved_bytes_.store(max_unreserved_bytes_.load());
+  ++generation_;
   needs_sample_.store(false);
 }
 

@@ -44,14 +44,15 @@ class ByteQuota {
   class Writer {
    public:
     explicit Writer(ByteQuota& quota, std::uint64_t reserved_bytes = 0)
-        : quota_(quota), reserved_bytes_(reserved_bytes) {}
+        : quota_(quota), reserved_bytes_(reserved_bytes), generation_(quota.generation_.load()) {}
     Writer(const Writer&) = delete;
     ~Writer() { end_writes(); }
 
     // Returns whether the tenant may write the blocks, and then counts them.
     [[nodiscard]] bool admit_write(const Charge& charge) {
       if (!quota_.is_enabled_.load(std::memory_order_relaxed)) return true;
-      if (reserved_bytes_ < charge.bytes) reserved_bytes_ += quota_.reserve_bytes(charge.bytes);
+      if (generation_ != quota_.generation_.load() || reserved_bytes_ < charge.bytes)
+        renew_reservation(charge.bytes);
       reserved_bytes_ -= charge.bytes;
       return (!quota_.needs_sample() && !quota_.is_large(charge) &&
               quota_.tracked_mask_.load(std::memory_order_relaxed) == 0) ||
@@ -74,10 +75,16 @@ class ByteQuota {
     }
 
    private:
+    // Ensures that at least `min_bytes` are reserved from the latest sample's budget.
+    void renew_reservation(std::uint64_t min_bytes);
+
     ByteQuota& quota_;
     // Its part of what the node may write before the next sample. It spares most calls a write to a
     // shared counter.
     std::uint64_t reserved_bytes_;
+    // The quota's generation in which `reserved_bytes_` is valid, and the bytes reserved in it.
+    std::uint64_t generation_;
+    std::uint64_t total_reserved_bytes_ = 0;
     PendingWrites pending_;
   };
 
@@ -113,8 +120,7 @@ class ByteQuota {
     double unsampled_bytes = 0;
   };
 
-  // Returns at least `min_bytes`.
-  std::uint64_t reserve_bytes(std::uint64_t min_bytes);
+  void reserve_bytes(std::uint64_t bytes);
   void return_bytes(std::uint64_t bytes);
   [[nodiscard]] bool needs_sample() const { return needs_sample_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool is_large(const Charge& charge) const {
@@ -142,12 +148,14 @@ class ByteQuota {
   const Layout& layout_;
   Runtime& runtime_;
   SegmentTable& table_;
-  // The least that a session reserves at a time.
+  // The most that a session reserves at a time for smaller charges.
   const std::uint64_t reservation_bytes_;
   const double min_budget_bytes_;
   const double max_budget_bytes_;
   std::atomic<bool> is_enabled_;
   std::atomic<bool> needs_sample_{true};
+  // Rises after each sample has renewed the budget, which voids all earlier reservations.
+  std::atomic<std::uint64_t> generation_{0};
   // Has the bit of each tenant whose writes must be added to its account.
   std::atomic<std::uint64_t> tracked_mask_{0};
 
