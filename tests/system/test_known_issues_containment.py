@@ -29,6 +29,13 @@ def test_many_sessions_stay_within_the_byte_quota(make_rack, start_client):
     assert int(value_bytes) <= max_bytes
 
 
+@pytest.mark.deadline
+def test_puts_in_many_sections_at_the_byte_quota_do_not_fence_the_node(make_rack, start_client):
+    rack = make_rack(1, "1GiB", None, tenant_quota_percent=25, index_capacity=2_000_000)
+    client = start_client(rack, "put_in_sections_at_quota", 256, 1000)
+    assert client.read_line(timeout_s=120) == "ok"
+
+
 def test_allocation_succeeds_after_leave_under_a_data_limit(make_rack, start_client):
     rack = make_rack(1, "1GiB", None)
     assert start_client(rack, "allocate_after_leave", 512 * MIB).read_line() == "ok"

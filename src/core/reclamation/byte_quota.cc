@@ -143,7 +143,7 @@ ByteQuota::Decision ByteQuota::decide_charge(const Charge& charge, PendingWrites
     lock.lock();
   } else if (!lock.try_lock()) {
     // The accounts are outdated or absent until the other thread's sample ends, so this call
-    // decides on a sample of its own. The caller takes that for a large charge.
+    // is decided by `confirm_charge`. The caller does that for a large charge.
     std::unique_lock account_lock(mutex_);
     const std::uint64_t tenant_hash = hash_tenant(layout_, charge.tenant);
     debit_account(accounts_.try_emplace(tenant_hash, default_account_).first->second,
@@ -183,8 +183,7 @@ ByteQuota::Decision ByteQuota::add_charge(const Charge& charge, PendingWrites& p
   return Decision::admitted;
 }
 
-// It takes a sample of its own, because one that another thread has begun may precede the
-// declaration.
+// It needs a new sample, because one that another thread has begun may precede the declaration.
 bool ByteQuota::confirm_charge(const Charge& charge, PendingWrites& pending) {
   const std::uint64_t tenant_hash = pending.back().tenant_hash;
   std::unique_lock lock(mutex_);
@@ -192,13 +191,16 @@ bool ByteQuota::confirm_charge(const Charge& charge, PendingWrites& pending) {
   const std::uint64_t own_bytes = pending_bytes_[tenant_hash];
   lock.unlock();
   for (const bool needs_tenants : {false, true}) {
-    Sample sample = load_sample(charge.is_in_section, needs_tenants);
-    const double headroom_bytes = get_headroom_bytes(
-        sample.usages.try_emplace(tenant_hash, sample.default_usage).first->second,
-        sample.quota_bytes, get_packing_ratio(layout_, charge.max_block_bytes));
-    const std::uint64_t bytes = own_bytes + sample.declarations.sum_bytes(tenant_hash);
+    const std::shared_ptr<const Sample> sample =
+        charge.is_in_section ? load_shared_sample(needs_tenants)
+                             : std::make_shared<const Sample>(load_sample(false, needs_tenants));
+    const auto usage = sample->usages.find(tenant_hash);
+    const double headroom_bytes =
+        get_headroom_bytes(usage == sample->usages.end() ? sample->default_usage : usage->second,
+                           sample->quota_bytes, get_packing_ratio(layout_, charge.max_block_bytes));
+    const std::uint64_t bytes = own_bytes + sample->declarations.sum_bytes(tenant_hash);
     if (static_cast<double>(bytes) <= headroom_bytes) return true;
-    if (sample.has_tenants) break;
+    if (sample->has_tenants) break;
   }
   PendingWrites withdrawn{pending.back()};
   pending.pop_back();
@@ -259,6 +261,33 @@ ByteQuota::Sample ByteQuota::load_sample(bool is_in_section, bool needs_tenants)
   limit_tail_bytes(sample.usages,
                    estimate.estimate_tail_bytes() + layout_.geometry.get_segment_bytes());
   return sample;
+}
+
+std::shared_ptr<const ByteQuota::Sample> ByteQuota::load_shared_sample(bool needs_tenants) {
+  SharedSample& shared = shared_samples_.at(needs_tenants ? 1 : 0);
+  const std::uint64_t min_number = shared.started_count.load() + 1;
+  while (true) {
+    const std::uint32_t ticket = shared_sample_event_.get_ticket();
+    std::unique_lock lock(mutex_);
+    if (shared.number >= min_number) return shared.sample;
+    // Waiters do not queue on the mutex, because later loaders could overtake them without limit.
+    std::unique_lock load_lock(shared.load_mutex, std::try_to_lock);
+    lock.unlock();
+    if (!load_lock) {
+      // The timeout matters only if the load throws.
+      shared_sample_event_.wait(ticket, layout_.parameters.renew_deadline / 8);
+      continue;
+    }
+    const std::uint64_t number = ++shared.started_count;
+    auto sample = std::make_shared<const Sample>(load_sample(true, needs_tenants));
+    lock.lock();
+    shared.number = number;
+    shared.sample = sample;
+    load_lock.unlock();
+    lock.unlock();
+    shared_sample_event_.notify_all();
+    return sample;
+  }
 }
 
 void ByteQuota::update_sample(bool is_in_section, bool needs_tenants) {

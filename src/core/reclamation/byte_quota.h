@@ -6,7 +6,9 @@
 // and then confirmed by a sample of its own.
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <memory>
 #include <string_view>
 #include <vector>
 
@@ -16,7 +18,7 @@
 
 namespace rackpool {
 
-// Thread-safe. Lock order: `sample_mutex_`, `mutex_`.
+// Thread-safe. Lock order: `sample_mutex_` or a `load_mutex`, then `mutex_`.
 class ByteQuota {
   // An admitted charge that a sample of the index would miss.
   struct PendingWrite {
@@ -33,7 +35,7 @@ class ByteQuota {
     // The sum of the blocks, and the largest of them.
     std::uint64_t bytes;
     std::uint64_t max_block_bytes;
-    // Such a call waits for no other thread's sample, and bounds the round trips of its own.
+    // Such a call takes and waits for only samples with a bounded number of round trips.
     bool is_in_section;
     // Whether a refusal must rest on a sample from the same call, so that an erase takes effect at
     // once. Outside a section, the call then also waits up to a lease for pending writes to end.
@@ -111,6 +113,16 @@ class ByteQuota {
     PeerDeclarations declarations;
   };
 
+  // The latest sample that a thread inside a read section has taken for all such threads.
+  struct SharedSample {
+    // Held during a load.
+    Mutex load_mutex;
+    std::atomic<std::uint64_t> started_count{0};
+    // Guarded by `mutex_`. `number` is the value of `started_count` during the load of `sample`.
+    std::uint64_t number = 0;
+    std::shared_ptr<const Sample> sample;
+  };
+
   struct Account {
     // With what this node has admitted since the sample.
     TenantBytes usage;
@@ -139,6 +151,9 @@ class ByteQuota {
   // Unless `needs_tenants`, it reads the index only if the values of all tenants together may have
   // reached the quota of one.
   [[nodiscard]] Sample load_sample(bool is_in_section, bool needs_tenants);
+  // Returns a sample that has begun during the call. Concurrent calls share it, so each waits for
+  // at most two loads, whatever the number of threads.
+  [[nodiscard]] std::shared_ptr<const Sample> load_shared_sample(bool needs_tenants);
   // Needs `sample_mutex_`.
   void update_sample(bool is_in_section, bool needs_tenants);
   // Needs `mutex_`.
@@ -170,6 +185,10 @@ class ByteQuota {
   Mutex sample_mutex_;
   // Whether the latest sample has read the index. Guarded by `sample_mutex_`.
   bool has_tenants_ = false;
+  // Without and with `needs_tenants`.
+  std::array<SharedSample, 2> shared_samples_;
+  // Notified after each unlock of a `load_mutex`.
+  EventCount shared_sample_event_{runtime_};
 
   // Guards all below.
   Mutex mutex_;

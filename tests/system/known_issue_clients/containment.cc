@@ -3,8 +3,10 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <fstream>
+#include <latch>
 #include <random>
 #include <thread>
 
@@ -106,6 +108,33 @@ void fill_quota(const Arguments& arguments) {
   print_line(value_count * value.size());
 }
 
+// Arguments: the thread count, and the value's bytes. One thread fills the quota, and then all put
+// inside read sections for 3 s. Prints "ok", or an error other than `full`.
+void put_in_sections_at_quota(const Arguments& arguments) {
+  Application application;
+  const std::string value(arguments.at(1), 'v');
+  std::atomic<std::size_t> key_count = 0;
+  const auto insert_value = [&](Session& session) {
+    return session.put({"default", std::to_string(key_count++)}, to_bytes(value));
+  };
+  while (insert_value(application.session)) {
+  }
+  std::latch start(static_cast<std::ptrdiff_t>(arguments.at(0)));
+  std::vector<std::jthread> threads(arguments.at(0));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      Session session = require_value(application.node.open_session());
+      start.arrive_and_wait();
+      for (const auto end_time = steady_clock::now() + 3s; steady_clock::now() < end_time;) {
+        const ReadSection section = session.begin_read();
+        std::ignore = insert_value(session);
+      }
+    });
+  }
+  threads.clear();
+  print_result(application.session.erase({"default", "0"}));
+}
+
 // Argument: RLIMIT_DATA in bytes.
 void allocate_after_leave(const Arguments& arguments) {
   set_limit(RLIMIT_DATA, arguments.at(0));
@@ -192,6 +221,7 @@ int main(int argument_count, char** words) {
                 {"overwrite_with_stray_stores", overwrite_with_stray_stores},
                 {"count_lost_values", count_lost_values},
                 {"fill_quota", fill_quota},
+                {"put_in_sections_at_quota", put_in_sections_at_quota},
                 {"allocate_after_leave", allocate_after_leave},
                 {"rejoin_after_fence", rejoin_after_fence},
                 {"put_after_end_of_input", put_after_end_of_input},
