@@ -62,8 +62,6 @@ def test_check_reports_a_lower_change_count_and_restore_accepts_it(rack):
     rack.run_command("check")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A join fails if its port word is below the thread table's incarnation.")
 def test_application_joins_after_its_port_word_was_zeroed(rack):
     pool, first_application_id = PoolFile(rack), OPTIONS["nodes"]
     for _ in range(3):

@@ -101,6 +101,16 @@ void Device::finish_revocation(Incarnation incarnation) const {
   advance_port(incarnation, PortState::revoking, PortState::revoked);
 }
 
+void Device::raise_port(Incarnation incarnation) const {
+  modify_word(Geometry::get_port_offset(get_node_id(incarnation)), [&](auto word) {
+    const std::uint64_t revoked = PortWord{incarnation, PortState::revoked}.encode();
+    for (std::uint64_t current = word.load();
+         PortWord::decode(current).incarnation < incarnation;) {
+      if (word.compare_exchange_strong(current, revoked)) return;
+    }
+  });
+}
+
 bool Device::can_change_permission(Incarnation issuer, const WordOperation& operation) const {
   if (!is_permission_change(operation)) return false;
   const Incarnation next = Permission::decode(operation.operand).owner;

@@ -84,6 +84,8 @@ class Device {
   // Returns whether `incarnation` is now in the state `revoking`.
   bool begin_revocation(Incarnation incarnation) const;  // NOLINT(modernize-use-nodiscard)
   void finish_revocation(Incarnation incarnation) const;
+  // If its port word names an earlier one, records `incarnation` as revoked. It must have ended.
+  void raise_port(Incarnation incarnation) const;
 
   // If `issuer` is not attached, reads return all-ones and writes are dropped. An operation that
   // is denied, misaligned or out of range detaches `issuer`.

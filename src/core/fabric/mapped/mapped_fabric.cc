@@ -287,6 +287,7 @@ class MappedFabric final : public EmulatedFabric {
     RACKPOOL_ASSIGN(file, pool_->reopen_file());
     // It may repair the port word.
     RACKPOOL_TRY(file.lock_for_mapped_node(prepare_file_));
+    RACKPOOL_TRY(repair_lowered_port(options.node_id));
     RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(options.node_id));
     if (!file.try_lock_incarnation(incarnation) ||
         device_.get_next_incarnation(options.node_id).value_or(Incarnation::none) != incarnation ||
@@ -337,6 +338,24 @@ class MappedFabric final : public EmulatedFabric {
   }
 
  private:
+  // The thread table is ahead of the port word after an interrupted attach, and after a stray store
+  // of version 0.2.0 or older. Its incarnation must not be used again.
+  [[nodiscard]] Status repair_lowered_port(NodeId node_id) const {
+    const Incarnation latest =
+        get_slot_incarnation(pool_->mapping->get_thread_table(node_id).slots[0].load());
+    const PortWord port = device_.load_port(node_id);
+    if (get_node_id(latest) != node_id || latest <= port.incarnation) return {};
+    // If the table is what was damaged, the port's incarnation may still be running.
+    if (!port.is_free() && pool_->file.is_incarnation_locked(port.incarnation))
+      return make_port_conflict_error(node_id);
+    // The lock proves that `latest` cannot reach the pool, and excludes a concurrent attach.
+    RACKPOOL_ASSIGN(file, pool_->reopen_file());
+    if (!file.try_lock_incarnation(latest)) return make_port_conflict_error(node_id);
+    RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
+    mapping->get_device().raise_port(latest);
+    return mapping->check_intact();
+  }
+
   [[nodiscard]] bool is_port_held(const AttachOptions& options) const {
     const PortWord port = device_.load_port(options.node_id);
     return port.state == PortState::attached && port.incarnation != options.predecessor &&
