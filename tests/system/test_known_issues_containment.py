@@ -70,8 +70,6 @@ def test_put_on_full_tmpfs_does_not_fence_an_idle_lock_holder(file_system, make_
 
 
 @pytest.mark.deadline
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="64 keys saturate the Bloom filter of a key reservation.")
 def test_slow_atomic_publish_does_not_block_another_tenant(make_rack, start_client):
     rack, duration_ms = make_rack(2, "128MiB", None), 10_000
     rack.run_command("leave", node=1)

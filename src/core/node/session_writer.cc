@@ -286,11 +286,11 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
   const SectionStack::PacedCall call(sections_);
   commits_.clear();
   std::bitset<4096> seen_hashes;
-  const std::uint32_t reserved_filter =
+  const std::uint64_t reserved_filter =
       sections_.retains_references() ? 0 : reservation_.get_foreign_filter();
   for (Publish& publish : publishes) {
     const Probe& probe = publish.commit.probe;
-    if (KeyReservation::contains_key(reserved_filter, probe.hash)) continue;
+    if (reservation_.contains_key(reserved_filter, probe)) continue;
     const auto has_same_key = [&](const Commit* other) { return is_same_key(probe, other->probe); };
     if (seen_hashes[probe.hash % seen_hashes.size()] && std::ranges::any_of(commits_, has_same_key))
       continue;
@@ -487,21 +487,21 @@ template <typename Attempt>
 }
 
 [[gnu::always_inline]] inline bool SessionWriter::has_reserved_key(
-    std::uint32_t filter, std::span<Commit* const> commits) {
-  return filter != 0 && std::ranges::any_of(commits, [filter](const Commit* commit) {
+    std::uint64_t filter, std::span<Commit* const> commits) const {
+  return filter != 0 && std::ranges::any_of(commits, [&](const Commit* commit) {
            return commit->probe.get_kind() == ObjectKind::value &&
-                  KeyReservation::contains_key(filter, commit->probe.hash);
+                  reservation_.contains_key(filter, commit->probe);
          });
 }
 
-std::uint32_t SessionWriter::find_busy_keys(std::span<Commit* const> commits,
+std::uint64_t SessionWriter::find_busy_keys(std::span<Commit* const> commits,
                                             bool has_previous_sample) {
   ArenaVector<PoolOffset> lines(2 * commits.size());
   for (std::size_t index = 0; index < commits.size(); ++index)
     std::ranges::copy(commits[index]->probe.buckets.lines, &lines[2 * index]);
   ArenaVector<std::uint64_t> words(kPairSlotCount * commits.size());
   member_.port.load_word_lines(lines, words);
-  std::uint32_t filter = 0;
+  std::uint64_t filter = 0;
   for (std::size_t index = 0; index < commits.size(); ++index) {
     const Probe& probe = commits[index]->probe;
     std::uint64_t sum = 0;
@@ -509,7 +509,7 @@ std::uint32_t SessionWriter::find_busy_keys(std::span<Commit* const> commits,
          std::span(words).subspan(index * kPairSlotCount, kPairSlotCount))
       sum += Slot(word).get_committed_tag() == probe.tag ? word : 0;
     if (std::exchange(slot_sums_[index], sum) != sum && has_previous_sample)
-      filter |= KeyReservation::make_key_filter(probe.hash);
+      filter |= reservation_.make_key_filter(probe);
   }
   return filter;
 }
@@ -527,8 +527,8 @@ std::uint32_t SessionWriter::find_busy_keys(std::span<Commit* const> commits,
   const Duration duration = now - failures_.start_time;
   if (failures_.count < kMinFailureCount || duration < RetryLimit::get_timeout(member_.layout))
     return;
-  const std::uint32_t filter =
-      commits.size() == 1 ? KeyReservation::make_key_filter(commits[0]->probe.hash)
+  const std::uint64_t filter =
+      commits.size() == 1 ? reservation_.make_key_filter(commits[0]->probe)
                           : find_busy_keys(commits, failures_.count == failures_.sampled_count + 1);
   failures_.sampled_count = failures_.count;
   const std::uint64_t tick_count = kReservedAttemptCount * duration / (failures_.count - 1) /

@@ -73,13 +73,12 @@ class SessionWriter {
   Commit::Outcome retry_commits(std::span<Commit* const> commits, Attempt attempt,
                                 const TimePoint& deadline = TimePoint::max());
   // Whether `filter`, from KeyReservation::get_foreign_filter, has a value's key of `commits`.
-  [[nodiscard]] static bool has_reserved_key(std::uint32_t filter,
-                                             std::span<Commit* const> commits);
+  [[nodiscard]] bool has_reserved_key(std::uint64_t filter, std::span<Commit* const> commits) const;
   // Call it after each failed attempt at `commits`, of which it reserves the busy keys in time.
   void record_failure(std::span<Commit* const> commits);
   // Returns the filter of those keys of an atomic publish whose slots have changed since the
   // previous call, or zero unless `has_previous_sample`.
-  std::uint32_t find_busy_keys(std::span<Commit* const> commits, bool has_previous_sample);
+  std::uint64_t find_busy_keys(std::span<Commit* const> commits, bool has_previous_sample);
   void commit_one(Commit& commit);
   Status get_commit_status(Commit::Outcome outcome);
   // The same for the transaction of `commits_`.

@@ -156,7 +156,7 @@ TEST(Starvation, SectionWithReferencesDoesNotWaitForReservation) {
         return KeyReservation(member->port, member->layout, member->membership.get_sections(),
                               member->signals);
       };
-      require_condition(make_reservation().try_reserve(~0U, 50), "try_reserve failed");
+      require_condition(make_reservation().try_reserve(kAllOnes, 50), "try_reserve failed");
       world.scheduler.sleep_for(100ms);
       require_condition(make_reservation().get_foreign_filter() != 0, "no reservation is active");
 
@@ -170,6 +170,29 @@ TEST(Starvation, SectionWithReferencesDoesNotWaitForReservation) {
       require_condition(erase_first_key(session), "erase failed");
       require_condition(world.scheduler.get_time() - start_time < 100ms,
                         "the writes took 100 ms or more");
+    });
+  });
+}
+
+TEST(Starvation, WriterClearsAnExpiredReservation) {
+  expect_no_violation([](World& world) {
+    const auto require_condition = [&](bool holds, const char* message) {
+      if (!holds) world.recorder.report_violation("scenario", message);
+    };
+    Rack rack(world, [](Rack&, NodeProcess&) {});
+    rack.start_node(NodeId{0});
+    world.scheduler.sleep_for(200ms);
+    rack.run_on_node(NodeId{0}, [&](Node& node) {
+      Session session = node.open_session().value();
+      const auto member = detail::Access::get_member(node);
+      KeyReservation reservation(member->port, member->layout, member->membership.get_sections(),
+                                 member->signals);
+      require_condition(reservation.try_reserve(kAllOnes, 1), "try_reserve failed");
+      world.scheduler.sleep_for(500ms);
+      require_condition(put_first_key(session), "put failed");
+      require_condition(
+          member->port.load_word(member->layout.get_signal_offset(Signal::key_reservation)) == 0,
+          "the expired reservation word is not zero");
     });
   });
 }
