@@ -181,10 +181,10 @@ class Containerd:
     def remove_image(self, reference: str) -> None:
         self.proxy.call_method("RemoveImage", "ImageRequest", image={"image": reference})
 
-    def run_pod(self) -> Pod:
+    def run_pod(self, namespace: str = "default") -> Pod:
         """The pod uses the node's network namespace, which needs no CNI plugin."""
         name = uuid.uuid4().hex
-        config = {"metadata": {"name": name, "uid": name, "namespace": "default"},
+        config = {"metadata": {"name": name, "uid": name, "namespace": namespace},
                   "log_directory": str(self.directory),
                   "linux": {"security_context": {"namespace_options": {"network": NODE_NAMESPACE}}}}
         reply = self.runtime.call_method("RunPodSandbox", "RunPodSandboxRequest", "Id",

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 import pytest
 
+from containerd_driver import VERSIONS
 from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, SLEEP, USERS, build_data_image, fill_pool, get_fallback_count,
     restart_node_and_reconnect, start_cluster)
@@ -76,6 +77,50 @@ def test_pull_that_bypasses_the_proxy_takes_over_a_tenants_snapshot(cluster, nod
     pull_as(containerd, "alice", cluster.registry.push_image("private", image))
     image_id = containerd.pull_image(cluster.registry.push_image("app", image))
     assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"app"}
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize("namespace", ["team-alice", "default"])
+def test_container_keeps_its_tenant_after_another_tenants_pull(cluster, version, namespace):
+    cluster.start_rack(nodes=1, pool_size="32MiB")
+    containerd = cluster.start_containerd(0, version=version)
+    pod, (image, expected) = containerd.run_pod(namespace), build_data_image(1, 12_000_000)
+    image_id = pull_as(containerd, "alice", cluster.registry.push_image("private", image),
+                       namespace)
+    bob_image = build_image(image.layers, {"Cmd": SLEEP})
+    pull_as(containerd, "bob", cluster.registry.push_image("bob", bob_image))
+    assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"private"}
+
+
+def test_container_with_a_corrected_tenant_survives_a_restart(cluster, node):
+    containerd, (image, expected) = node[0], build_data_image(1, 12_000_000)
+    image_id = pull_as(containerd, "alice", cluster.registry.push_image("private", image))
+    pull_as(containerd, "bob", cluster.registry.push_image("bob", image))
+    container_id = containerd.start_container(containerd.run_pod("team-alice"), image_id, SLEEP)
+    restart_node_and_reconnect(cluster.rack, containerd)
+    fill_pool(cluster.rack)
+    cluster.registry.reset_counters()
+    assert containerd.execute_script(container_id, "sha256sum /data") == expected
+    assert {request.path.split("/")[2] for request in cluster.registry.list_requests()
+            if "/blobs/" in request.path} == {"private"}
+
+
+def test_container_uses_its_tenant_after_another_start_has_used_the_override(cluster, node):
+    (containerd, other_pod), (image, expected) = node, build_data_image(1, 12_000_000)
+    containerd.pull_image(cluster.registry.push_image("app", image))
+    image_id = pull_as(containerd, "bob", cluster.registry.push_image("bob", image))
+    containerd.create_container(other_pod, image_id, SLEEP)
+    pod = containerd.run_pod("team-bob")
+    assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}
+
+
+def test_sandbox_keeps_the_nodes_tenant_after_a_pods_pull_of_its_image(cluster, node):
+    containerd, rack = node[0], cluster.rack
+    pull_as(containerd, "bob", cluster.sandbox_image)
+    containerd.run_pod("team-bob")
+    keys = [path.with_name("key").read_bytes()
+            for path in rack.directory.glob("nodes/0/*/trees/*/snapshotter")]
+    assert len(keys) == 1 and b"team-bob" not in keys[0]
 
 
 def test_pool_layers_under_a_local_layer_use_the_pods_tenant(cluster, node):

@@ -15,7 +15,7 @@ from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, POOL_LAYERS, SLEEP, build_data_image, start_cluster)
 from image_builder import Entry, build_image
 from rack_driver import EXIT_USAGE, list_processes, wait_until
-from test_containerd_credentials import list_refetched_repositories, pull_as
+from test_containerd_credentials import pull_as
 from test_layer_mounts import ID_MAP_LABELS, unpack_image
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
 
@@ -40,18 +40,6 @@ def get_rpc_error(function, *arguments, **options):
         return None
     except grpc.RpcError as error:
         return error.details()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="A container takes the tenant of the latest pull of its layers.")
-def test_container_keeps_its_tenant_after_another_tenants_pull(cluster):
-    cluster.start_rack(nodes=1, pool_size="32MiB")
-    containerd = cluster.start_containerd(0)
-    pod, (image, expected) = run_pod(containerd, "team-alice"), build_data_image(1, 12_000_000)
-    image_id = pull_as(containerd, "alice", cluster.registry.push_image("private", image))
-    bob_image = build_image(image.layers, {"Cmd": SLEEP})
-    pull_as(containerd, "bob", cluster.registry.push_image("bob", bob_image))
-    assert "private" in list_refetched_repositories(cluster, containerd, pod, image_id, expected)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True,

@@ -23,6 +23,9 @@ class ImageProxy final : public cri::ImageService::Service {
   ImageProxy(SnapshotStore& snapshots, ImagePuller& puller, registry::Client& registry_client,
              const Options& options, std::filesystem::path state_directory, Counters& counters);
 
+  // To containerd.
+  [[nodiscard]] const std::shared_ptr<grpc::Channel>& get_channel() const { return channel_; }
+
  private:
   using Context = grpc::ServerContext;
   using Message = cri::OpaqueMessage;

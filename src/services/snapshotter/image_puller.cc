@@ -55,7 +55,23 @@ std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
   running_pulls_.erase(entry);
   finished_pulls_.push_front(pull);
   if (pull->image) unconfirmed_images_.emplace(tenant, pull->image->manifest_digest);
+  if (pull->image && is_for_namespace) {
+    for (const image::ImageLayer& layer : pull->image->layers)
+      namespace_manifests_[{layer.chain_id, tenant}] = pull->image->manifest_digest;
+  }
   return pull;
+}
+
+std::vector<OwnedChain> ImagePuller::list_namespace_chains(const registry::Digest& chain_id) {
+  const std::lock_guard lock(mutex_);
+  std::vector<OwnedChain> chains;
+  for (auto entry = namespace_manifests_.lower_bound({chain_id, ""});
+       entry != namespace_manifests_.end() && entry->first.first == chain_id; ++entry) {
+    const std::string& tenant = entry->first.second;
+    if (backend_.store->has_chain(tenant, chain_id))
+      chains.push_back({tenant, chain_id, entry->second, /*is_for_namespace=*/true});
+  }
+  return chains;
 }
 
 // gRPC's synchronous interface reports a cancellation only when it is polled.
@@ -160,6 +176,11 @@ void ImagePuller::release_all_unused_images() {
     if (!result) spdlog::warn("cannot reassign a snapshot: {}", result.error().error_message());
   }
   release_unused_images(backend_.store->list_snapshotter_images());
+  const std::lock_guard lock(mutex_);
+  std::erase_if(namespace_manifests_, [this](const auto& entry) {
+    const auto& [chain_id, tenant] = entry.first;
+    return !backend_.store->has_chain(tenant, chain_id);
+  });
 }
 
 void ImagePuller::prepare_start(const Pull& pull) const {

@@ -60,6 +60,10 @@ class ImagePuller {
   [[nodiscard]] bool restore_image(const OwnedChain& chain, const registry::Reference& reference,
                                    const grpc::ServerContext& context);
 
+  // Returns `chain_id` as each namespace has last pulled it in this process, unless the store has
+  // deleted that image.
+  [[nodiscard]] std::vector<OwnedChain> list_namespace_chains(const registry::Digest& chain_id);
+
   // Mounts the image of a successful pull and replays its trace, for a container that will follow.
   // That container's start reports any failure.
   void prepare_start(const Pull& pull) const;
@@ -97,6 +101,8 @@ class ImagePuller {
   std::list<RetainedPull> retained_pulls_;
   // The images that only a pull may refer to.
   std::set<OwnedImage> unconfirmed_images_;
+  // The manifest digests for `list_namespace_chains`, by chain id and tenant.
+  std::map<std::pair<registry::Digest, std::string>, registry::Digest> namespace_manifests_;
   // By tenant.
   std::multimap<std::string, RunningPull> running_pulls_;
   std::condition_variable_any pull_started_;

@@ -38,14 +38,14 @@ struct Services {
            const std::filesystem::path& state_directory, const Backend& backend, Counters& counters)
       : snapshots(std::move(snapshot_store)),
         puller(backend, *snapshots, options),
-        snapshot_service(*snapshots, puller, counters),
         image_proxy(*snapshots, puller, *backend.registry_client, options, state_directory,
-                    counters) {}
+                    counters),
+        snapshot_service(*snapshots, puller, image_proxy.get_channel(), counters) {}
 
   std::unique_ptr<SnapshotStore> snapshots;
   ImagePuller puller;
-  SnapshotService snapshot_service;
   ImageProxy image_proxy;
+  SnapshotService snapshot_service;
 };
 
 // Constructing it initialises gRPC, and accesses no file.

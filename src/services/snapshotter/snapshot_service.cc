@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "services/registry/text.h"
+#include "services/snapshotter/pod_lookup.h"
 
 namespace rackpool::snapshotter {
 namespace {
@@ -109,8 +110,31 @@ grpc::Status SnapshotService::View(Context* context, const api::CreateRequest* r
   return set_response(create_snapshot(*context, api::VIEW, *request), response);
 }
 
-grpc::Status SnapshotService::Mounts(Context*, const api::KeyRequest* request,
+RpcResult<void> SnapshotService::correct_tenant(const Context& context, const std::string& key) {
+  const auto mounted_chain = snapshots_.find_replaceable_chain(key);
+  const auto ancestor = snapshots_.find_pool_snapshot(key);
+  if (!mounted_chain || !ancestor) return {};
+  const OwnedChain& pool_chain = ancestor->second;
+  std::vector<OwnedChain> chains = puller_.list_namespace_chains(mounted_chain->chain_id);
+  if (!pool_chain.is_for_namespace) chains.push_back(pool_chain);
+  std::erase_if(chains, [&](const auto& chain) { return chain.tenant == mounted_chain->tenant; });
+  if (chains.empty()) return {};
+  const auto container = find_pod_container(containerd_channel_, context, key);
+  if (!container) return {};
+  const auto chain = std::ranges::find_if(chains, [&](const OwnedChain& candidate) {
+    return container->is_sandbox
+               ? !candidate.is_for_namespace
+               : candidate.is_for_namespace && candidate.tenant == container->pod_namespace;
+  });
+  return chain == chains.end() ? RpcResult<void>() : snapshots_.replace_mounted_chain(key, *chain);
+}
+
+grpc::Status SnapshotService::Mounts(Context* context, const api::KeyRequest* request,
                                      api::MountList* response) {
+  if (const auto result = correct_tenant(*context, request->key()); !result) {
+    spdlog::warn("cannot change the tenant of {}: {}", registry::quote_text(request->key()),
+                 result.error().error_message());
+  }
   return set_response(snapshots_.get_mounts(request->key()), response);
 }
 

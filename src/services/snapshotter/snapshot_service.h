@@ -3,6 +3,8 @@
 // with ALREADY_EXISTS. containerd then finds that snapshot through List and skips the download.
 #pragma once
 
+#include <grpcpp/channel.h>
+
 #include "services/snapshotter/counters.h"
 #include "services/snapshotter/image_puller.h"
 #include "services/snapshotter/snapshot_store.h"
@@ -12,8 +14,12 @@ namespace rackpool::snapshotter {
 
 class SnapshotService final : public api::Snapshots::Service {
  public:
-  SnapshotService(SnapshotStore& snapshots, ImagePuller& puller, Counters& counters)
-      : snapshots_(snapshots), puller_(puller), counters_(counters) {}
+  SnapshotService(SnapshotStore& snapshots, ImagePuller& puller,
+                  std::shared_ptr<grpc::Channel> containerd_channel, Counters& counters)
+      : snapshots_(snapshots),
+        puller_(puller),
+        containerd_channel_(std::move(containerd_channel)),
+        counters_(counters) {}
 
  private:
   using Context = grpc::ServerContext;
@@ -39,9 +45,13 @@ class SnapshotService final : public api::Snapshots::Service {
   // Pulls the parent's image again if the node has lost its record.
   RpcResult<api::MountList> create_snapshot(const Context& context, api::Kind kind,
                                             const api::CreateRequest& request);
+  // Prepare can only assume that a snapshot is for the latest pull of its layers. This corrects the
+  // snapshot `key` if its container belongs to another.
+  RpcResult<void> correct_tenant(const Context& context, const std::string& key);
 
   SnapshotStore& snapshots_;
   ImagePuller& puller_;
+  const std::shared_ptr<grpc::Channel> containerd_channel_;
   Counters& counters_;
 };
 

@@ -172,6 +172,7 @@ Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open_store(const fs::path&
     store->unowned_ids_.erase(id);
     for (Record& record : *records) store->insert_record(std::move(record));
   }
+  store->first_new_id_ = store->next_id_;
   return store;
 }
 
@@ -283,6 +284,33 @@ RpcResult<void> SnapshotStore::reassign_base_snapshots(
     RACKPOOL_TRY(store_record(std::move(updated)));
   }
   return {};
+}
+
+std::optional<OwnedChain> SnapshotStore::find_replaceable_chain(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const Record* const record = find_record(name).value_or(nullptr);
+  if (record == nullptr || record->id() < first_new_id_ || !record->has_mounted_chain() ||
+      is_unpack_key(name)) {
+    return std::nullopt;
+  }
+  return decode_chain(record->mounted_chain());
+}
+
+RpcResult<void> SnapshotStore::replace_mounted_chain(const std::string& name,
+                                                     const OwnedChain& chain) {
+  // The open chain keeps its image's record, even if that has been released.
+  RACKPOOL_TRY(
+      to_rpc_result(mount_server_.attach({chain.tenant, chain.chain_id}, image::Owner::tag)));
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_ASSIGN(record, find_record(name));
+  if (record->mounted_chain().chain_id() != encode_digest(chain.chain_id) ||
+      record->mounted_chain().tenant() == chain.tenant) {
+    return {};
+  }
+  RACKPOOL_TRY(release_chain(*record));
+  Record updated = *record;
+  *updated.mutable_mounted_chain() = encode_chain(chain);
+  return store_record(std::move(updated));
 }
 
 PoolChain SnapshotStore::select_chain(const PoolChain& chain) {
@@ -685,6 +713,10 @@ RpcResult<void> SnapshotStore::release_mounts(const Record& record) {
   if (record.info().kind() != api::COMMITTED && record.info().labels().contains(kUserMapLabel)) {
     mount_server_.unmap_ids(record.id());
   }
+  return release_chain(record);
+}
+
+RpcResult<void> SnapshotStore::release_chain(const Record& record) {
   const PoolChain& chain = get_chain(record);
   const mount::TreeKey key{chain.tenant(), decode_digest(chain.chain_id())};
   if (record.has_pool_chain()) mount_server_.cancel_idle_timeout(key);

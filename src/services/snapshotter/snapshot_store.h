@@ -71,6 +71,12 @@ class SnapshotStore {
   // no removed image. `is_top_layer` tells whether a chain is a whole image of its tenant.
   [[nodiscard]] RpcResult<void> reassign_base_snapshots(
       const std::string& node_tenant, const std::function<bool(const OwnedChain&)>& is_top_layer);
+  // Returns the chain under the container's snapshot `name`, unless an earlier process created
+  // that: its overlay may use the layers of a retired tree.
+  [[nodiscard]] std::optional<OwnedChain> find_replaceable_chain(const std::string& name);
+  // Does nothing unless `chain` has the id of the snapshot's present one.
+  [[nodiscard]] RpcResult<void> replace_mounted_chain(const std::string& name,
+                                                      const OwnedChain& chain);
   // The files are durable before the new name exists.
   [[nodiscard]] RpcResult<void> commit_snapshot(const api::CommitRequest& request);
   [[nodiscard]] RpcResult<api::Info> update_labels(const api::UpdateRequest& request);
@@ -138,9 +144,12 @@ class SnapshotStore {
   void erase_expired_overrides();
   RpcResult<LowerLayers> find_lower_layers(const Record& record) const;
   RpcResult<void> release_mounts(const Record& record);
+  RpcResult<void> release_chain(const Record& record);
 
   const StateDirectory directory_;
   mount::MountServer& mount_server_;
+  // Of the first snapshot that this process creates.
+  std::uint64_t first_new_id_ = 1;
   std::mutex mutex_;
   // By name. Guarded by `mutex_`, as are the next two members.
   std::map<std::string, Record> records_;
