@@ -17,6 +17,8 @@ struct ProcessLayout {
   // The process holds a POSIX record lock on this file for its whole life.
   [[nodiscard]] std::filesystem::path get_lock_file() const { return directory / "process.lock"; }
   [[nodiscard]] std::filesystem::path get_log_file() const { return directory / "process.log"; }
+  // A symbolic link whose target is the name of the systemd unit that runs the process.
+  [[nodiscard]] std::filesystem::path get_unit_link() const { return directory / "process.unit"; }
   [[nodiscard]] std::filesystem::path get_settings_file() const {
     return directory / "settings.toml";
   }
@@ -45,6 +47,7 @@ struct ProcessLayout {
   // Every entry of `directory` that RackPool may create.
   [[nodiscard]] std::vector<std::filesystem::path> list_owned_paths() const {
     return {get_log_file(),
+            get_unit_link(),
             get_settings_file(),
             get_control_socket(),
             get_snapshotter_socket(),

@@ -15,11 +15,13 @@
 #include "core/fabric/tcp/endpoint.h"
 #include "core/pool/attached_nodes.h"
 #include "services/daemon/client.h"
+#include "services/daemon/pool_status.h"
 #include "services/support/files.h"
 #include "tools/rack/existing_pool.h"
 #include "tools/rack/pool_selection.h"
 #include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
+#include "tools/rack/systemd_unit.h"
 #include "tools/rack/teardown.h"
 
 namespace rackpool::rack {
@@ -35,6 +37,7 @@ using daemon::Settings;
 // For each process, counted from the moment that the one before it became ready.
 constexpr Duration kStartTimeout = std::chrono::seconds(20);
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kUnitPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kRestartInterval = std::chrono::seconds(1);
 constexpr std::string_view kListeningPrefix = "listening on ";
 
@@ -286,6 +289,24 @@ Status change_rack(const RackLayout& rack, const std::function<Status(RackChange
   return status;
 }
 
+// The unit's command takes the rack's lock, so the caller must not hold that.
+Status restart_in_unit(const ProcessLayout& layout, std::string_view name,
+                       const std::function<bool()>& is_ready) {
+  RACKPOOL_TRY(kill_processes({&layout, 1}));
+  // The unit may have been stopped. Otherwise, systemd restarts the process anyway.
+  RACKPOOL_TRY(enqueue_unit_job(layout, "start"));
+  const TimePoint deadline = Clock::now() + kStartTimeout;
+  while (!find_process_id(layout) || !is_ready()) {
+    if (Clock::now() >= deadline) {
+      return make_error(ErrorCode::unavailable,
+                        concatenate(name, " is not ready after ", format_duration(kStartTimeout),
+                                    "; see the log of its systemd unit"));
+    }
+    std::this_thread::sleep_for(kUnitPollInterval);
+  }
+  return {};
+}
+
 Status restart_if_dead(const RackLayout& rack, const ProcessLayout& layout,
                        const std::vector<std::string>& arguments) {
   if (!has_process_died(layout)) return {};
@@ -346,19 +367,32 @@ Status start_rack(const RackLayout& rack, const Settings& settings) {
 }
 
 Status restart_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
+  for (const NodeId node_id : node_ids) RACKPOOL_TRY(daemon::check_node_exists(rack, node_id));
   std::vector<ProcessLayout> layouts;
+  std::vector<NodeId> detached_ids;
   for (const NodeId node_id : node_ids) {
-    RACKPOOL_TRY(daemon::check_node_exists(rack, node_id));
-    layouts.push_back(rack.get_node(node_id));
+    if (has_unit(rack.get_node(node_id))) {
+      RACKPOOL_TRY(restart_in_unit(rack.get_node(node_id), describe_node(node_id), [&] {
+        return query_join_state(rack, node_id) >= daemon::JoinState::pool_unreachable;
+      }));
+    } else {
+      layouts.push_back(rack.get_node(node_id));
+      detached_ids.push_back(node_id);
+    }
   }
   Result<FileDescriptor> lock = lock_rack(rack, LOCK_SH);
   RACKPOOL_TRY(lock);
   RACKPOOL_TRY(kill_processes(layouts));
-  return spawn_nodes(rack, node_ids);
+  return spawn_nodes(rack, detached_ids);
 }
 
 Status restart_pool_process(const RackLayout& rack) {
   const ProcessLayout layout = rack.get_pool_process();
+  if (has_unit(layout)) {
+    return restart_in_unit(layout, "the pool process", [&] {
+      return daemon::load_pool_status({.rack_directory = rack.directory}).has_value();
+    });
+  }
   RACKPOOL_ASSIGN(settings, daemon::load_settings(layout.get_settings_file()));
   Result<FileDescriptor> lock = lock_rack(rack, LOCK_SH);
   RACKPOOL_TRY(lock);

@@ -13,7 +13,7 @@ namespace rackpool::rack {
 [[nodiscard]] Status start_rack(const daemon::RackLayout& rack, const daemon::Settings& settings);
 
 // Kills the processes that are running, starts new ones with the same settings, and returns when
-// those are ready.
+// those are ready. A process of a systemd unit is started by that unit.
 [[nodiscard]] Status restart_nodes(const daemon::RackLayout& rack,
                                    std::span<const NodeId> node_ids);
 [[nodiscard]] Status restart_pool_process(const daemon::RackLayout& rack);

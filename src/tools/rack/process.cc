@@ -13,6 +13,7 @@
 #include "core/base/waiting.h"
 #include "services/daemon/channel.h"
 #include "services/support/files.h"
+#include "tools/rack/systemd_unit.h"
 
 namespace rackpool::rack {
 namespace {
@@ -149,6 +150,7 @@ Result<Process> Process::spawn_detached(const daemon::ProcessLayout& layout,
   if (!process.descriptor_) return make_start_error(layout, arguments[0]);
   int error_number = 0;
   if (TEMP_FAILURE_RETRY(::read(error_reader.get(), &error_number, sizeof error_number)) == 0) {
+    remove_unit_record(layout);
     return process;
   }
   ::waitpid(pid, nullptr, 0);
@@ -158,6 +160,7 @@ Result<Process> Process::spawn_detached(const daemon::ProcessLayout& layout,
 
 Status replace_this_process(const daemon::ProcessLayout& layout,
                             const std::vector<std::string>& arguments) {
+  record_unit(layout);
   lock_and_execute(layout.get_lock_file().c_str(), make_argument_vector(arguments).data());
   return make_start_error(layout, arguments[0]);
 }

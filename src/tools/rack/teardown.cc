@@ -18,6 +18,7 @@
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/node_pins.h"
 #include "tools/rack/process.h"
+#include "tools/rack/systemd_unit.h"
 
 namespace rackpool::rack {
 namespace {
@@ -131,12 +132,14 @@ Status resume_processes(std::span<const ProcessLayout> layouts) {
 
 Status stop_node(const daemon::RackLayout& rack, NodeId node_id) {
   const ProcessLayout node = rack.get_node(node_id);
+  // The unit would restart a node that is dead already, or that has to be killed.
+  Status unit_status = has_unit(node) ? enqueue_unit_job(node, "stop") : Status{};
   RACKPOOL_TRY(terminate_processes({&node, 1}));
-  if (::access(node.get_mount_directory().c_str(), F_OK) != 0) return {};
+  if (::access(node.get_mount_directory().c_str(), F_OK) != 0) return unit_status;
   // The lock excludes the start of a successor, whose mount must stay visible.
   const Result<FileDescriptor> lock = lock_rack(rack);
   if (lock && !find_process_id(node)) mount::mask_fuse_mount(node.get_mount_directory());
-  return {};
+  return unit_status;
 }
 
 Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*rack_lock*/,

@@ -17,7 +17,7 @@ namespace rackpool::rack {
 [[nodiscard]] Status pause_processes(std::span<const daemon::ProcessLayout> layouts);
 [[nodiscard]] Status resume_processes(std::span<const daemon::ProcessLayout> layouts);
 
-// Terminates the node, and masks its FUSE mount even if the node was dead or had to be killed.
+// Terminates the node. Stops its unit and masks its FUSE mount even if the node was dead.
 [[nodiscard]] Status stop_node(const daemon::RackLayout& rack, NodeId node_id);
 
 struct StopOptions {
