@@ -11,7 +11,9 @@ import pytest
 from container_fixtures import create_registry, evict_pages, requires_containers  # noqa: F401
 from image_builder import build_image
 from rack_driver import wait_until
+from registry_fixtures import Registry
 from test_mount import find_keeper
+from test_refetch_faults import USERS, format_helper_reply, install_credential_helper
 
 pytestmark = requires_containers
 
@@ -81,6 +83,53 @@ def test_mount_returns_after_a_start_during_a_blob_fault(make_rack, registry, fa
     registry.push_image("app", image)
     wait_until((root / "file").exists, timeout_s=40)
     assert (root / "file").read_bytes() == b"contents"
+
+
+@pytest.mark.parametrize("source", ["auth_file", "later_pull", "other_repository"])
+def test_mount_is_restored_with_current_credentials(make_rack, tmp_path, source):
+    rack, image = make_rack(2, "64MiB"), build_image([{"file": b"contents"}])
+    permissions = {"alice": ["app"], "bob": ["app", "other"], "": ["public"]}
+    with Registry(tmp_path / "registry", dict(USERS), permissions) as registry:
+        auth_file = registry.write_auth_file("alice")
+        if source == "other_repository":
+            rack.run_command("pull", registry.push_image("public", image))
+        root = rack.mount_image(registry.push_image("app", image), auth_file=auth_file)
+        del registry.users["alice"]
+        if source == "auth_file":
+            auth_file.write_text(registry.write_auth_file("bob").read_text())
+        elif source == "later_pull":
+            rack.run_command("pull", registry.push_image("other", build_image([{"other": b"1"}])),
+                             auth_file=registry.write_auth_file("bob"))
+        kill_node_and_keeper(rack)
+        delete_tables(rack)
+        rack.inject_fault("restart", 0)
+        wait_until((root / "file").exists, timeout_s=20)
+        assert (root / "file").read_bytes() == b"contents"
+
+
+@pytest.mark.deadline
+def test_blocked_credential_helper_delays_a_restore_but_no_start(make_rack, tmp_path, monkeypatch):
+    reply_file = tmp_path / "reply.json"
+    reply_file.write_text(format_helper_reply("alice"))
+    auth_file = install_credential_helper(
+        tmp_path, monkeypatch, f"until [ -e {reply_file} ]; do sleep 0.1; done; cat {reply_file}")
+    permissions = {user: ["app"] for user in USERS}
+    with Registry(tmp_path / "registry", dict(USERS), permissions) as registry:
+        rack = make_rack(2, "64MiB")
+        root = rack.mount_image(registry.push_image("app", build_image([{"file": b"contents"}])),
+                                auth_file=auth_file)
+        del registry.users["alice"]
+        reply_file.unlink()
+        kill_node_and_keeper(rack)
+        delete_tables(rack)
+        start_time = time.monotonic()
+        rack.inject_fault("restart", 0)
+        wait_until(lambda: "cannot restore tree" in rack.read_log(0))
+        assert time.monotonic() - start_time < 20, "the start waited for the helper's 60 s timeout"
+        (tmp_path / "next.json").write_text(format_helper_reply("bob"))
+        (tmp_path / "next.json").rename(reply_file)
+        wait_until((root / "file").exists, timeout_s=20)
+        assert (root / "file").read_bytes() == b"contents"
 
 
 def test_outdated_table_serves_a_tree_only_while_the_kernel_has_it_mounted(make_rack, registry):

@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
+#include "services/image/pull/layer_source.h"
 #include "services/image/store.h"
 
 namespace rackpool::image {
@@ -48,10 +49,10 @@ Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
 Result<std::uint64_t> Chain::prefetch(const std::stop_token& stop_token) const {
   Context& context = state_->get_context();
   const CombinedStopSource stop_source(context.stop_source.get_token(), stop_token);
-  LayerProvider provider(context, *state_->get_record(), stop_token);
   std::vector<OpenLayer> opened_layers;
   for (const ImageLayer& layer : state_->get_layers()) {
-    RACKPOOL_ASSIGN(opened, provider.open_layer(layer));
+    RACKPOOL_ASSIGN(
+        opened, open_pulled_layer(context, *state_->get_record(), layer, stop_source.get_token()));
     const auto pages = opened.table.shared.pages;
     RACKPOOL_TRY(run_in_parallel(kPrefetchThreadCount, kPrefetchThreadCount, [&](std::size_t part) {
       return prefetch_pages(*state_, layer, pages, pages.size() * part / kPrefetchThreadCount,

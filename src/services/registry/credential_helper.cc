@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <array>
+#include <functional>
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
@@ -18,19 +19,34 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kMaxOutputBytes = std::size_t{1} << 20;
+constexpr Duration kStopPollInterval = std::chrono::milliseconds(100);
 
 struct ProgramResult {
   bool succeeded = false;
   std::string output;
 };
 
-// Returns nullopt at `deadline`, or after kMaxOutputBytes.
+// Calls `wait` with short timeouts. Returns false at `deadline`, or after a request on
+// `stop_token`.
+bool poll_until_ready(const std::function<bool(Duration)>& wait, Clock::time_point deadline,
+                      const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested() && Clock::now() < deadline) {
+    if (wait(std::min<Duration>(deadline - Clock::now(), kStopPollInterval))) return true;
+  }
+  return false;
+}
+
+// Returns nullopt if `poll_until_ready` fails, or after kMaxOutputBytes.
 std::optional<std::string> read_until_end(const FileDescriptor& descriptor,
-                                          Clock::time_point deadline) {
+                                          Clock::time_point deadline,
+                                          const std::stop_token& stop_token) {
+  const auto wait_for_output = [&](Duration timeout) {
+    return wait_until_readable(descriptor, timeout);
+  };
   std::string output;
   std::array<char, 4096> buffer{};
-  while (output.size() <= kMaxOutputBytes && Clock::now() < deadline &&
-         wait_until_readable(descriptor, deadline - Clock::now())) {
+  while (output.size() <= kMaxOutputBytes &&
+         poll_until_ready(wait_for_output, deadline, stop_token)) {
     const ssize_t byte_count = ::read(descriptor.get(), buffer.data(), buffer.size());
     if (byte_count <= 0) return output;
     output.append(buffer.data(), byte_count);
@@ -39,7 +55,7 @@ std::optional<std::string> read_until_end(const FileDescriptor& descriptor,
 }
 
 Result<ProgramResult> run_helper_program(const std::string& program, std::string_view input,
-                                         Duration timeout) {
+                                         Duration timeout, const std::stop_token& stop_token) {
   const FileDescriptor input_file(::memfd_create("credential-helper-input", MFD_CLOEXEC));
   std::array<int, 2> pipe_ends{};
   if (!input_file || ::pwrite(input_file.get(), input.data(), input.size(), 0) < 0 ||
@@ -57,9 +73,15 @@ Result<ProgramResult> run_helper_program(const std::string& program, std::string
   writer = {};
 
   const auto deadline = Clock::now() + timeout;
-  auto output = read_until_end(reader, deadline);
-  const auto wait_status = output ? process->try_reap(deadline - Clock::now()) : std::nullopt;
-  if (!output || !wait_status) {
+  auto output = read_until_end(reader, deadline, stop_token);
+  std::optional<int> wait_status;
+  const auto wait_for_exit = [&](Duration interval) {
+    wait_status = process->try_reap(interval);
+    return wait_status.has_value();
+  };
+  if (!output || !poll_until_ready(wait_for_exit, deadline, stop_token)) {
+    if (stop_token.stop_requested())
+      return make_error(ErrorCode::io_error, "the credential helper was cancelled");
     return make_error(ErrorCode::io_error,
                       concatenate("the credential helper ", quote_text(program),
                                   " exceeded its timeout or its output limit of 1 MiB"));
@@ -71,14 +93,15 @@ Result<ProgramResult> run_helper_program(const std::string& program, std::string
 
 Result<std::optional<Credentials>> run_credential_helper(std::string_view helper_name,
                                                          std::string_view registry,
-                                                         Duration timeout) {
+                                                         Duration timeout,
+                                                         const std::stop_token& stop_token) {
   if (helper_name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
     return make_error(ErrorCode::invalid_argument,
                       "invalid credential helper name " + quote_text(helper_name));
   }
   const std::string program = concatenate("docker-credential-", helper_name);
   const std::string_view server = registry == kDockerHub ? "https://index.docker.io/v1/" : registry;
-  RACKPOOL_ASSIGN(result, run_helper_program(program, server, timeout));
+  RACKPOOL_ASSIGN(result, run_helper_program(program, server, timeout, stop_token));
   if (!result.succeeded) {
     if (trim_whitespace(result.output) == "credentials not found in native keychain") return {};
     // The output is not quoted, because it may hold a secret.

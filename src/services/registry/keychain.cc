@@ -80,14 +80,16 @@ Result<Credentials> decode_auth_field(std::string_view auth) {
   return Credentials{decoded.substr(0, colon), std::move(password)};
 }
 
-Result<Keychain> Keychain::load(const std::filesystem::path& path, std::string_view registry) {
+Result<Keychain> Keychain::load(const std::filesystem::path& path, std::string_view registry,
+                                const std::stop_token& stop_token) {
   const std::string description = "the authentication file " + path.string();
   RACKPOOL_ASSIGN(text, read_text_file(path));
   RACKPOOL_ASSIGN(config, parse_config(text, description));
   RACKPOOL_ASSIGN(keychain, parse_auths(config, description));
   const std::string host = normalize_registry(registry);
   if (const std::string helper_name = find_helper_name(config, host); !helper_name.empty()) {
-    RACKPOOL_ASSIGN(credentials, run_credential_helper(helper_name, host));
+    RACKPOOL_ASSIGN(credentials,
+                    run_credential_helper(helper_name, host, kCredentialHelperTimeout, stop_token));
     if (credentials) keychain.set_credentials(host, std::move(*credentials));
   }
   return std::move(keychain);

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <stop_token>
 #include <string>
 
 #include "rackpool/result.h"
@@ -29,9 +30,10 @@ struct Credentials {
 class Keychain {
  public:
   // Reads Docker's config.json at `path`. If the file names a credential helper for `registry`,
-  // runs it in this process's environment.
+  // runs it in this process's environment, until a request on `stop_token`.
   [[nodiscard]] static Result<Keychain> load(const std::filesystem::path& path,
-                                             std::string_view registry);
+                                             std::string_view registry,
+                                             const std::stop_token& stop_token = {});
   // Reads only the "auths" object of the config.json at `path`.
   [[nodiscard]] static Result<Keychain> load_auths(const std::filesystem::path& path);
   // Whether `load` would run a credential helper.

@@ -7,7 +7,7 @@
 #include "core/base/parallel.h"
 #include "core/base/waiting.h"
 #include "services/image/erofs/tree_builder.h"
-#include "services/image/pull/layer_provider.h"
+#include "services/image/pull/layer_source.h"
 
 namespace rackpool::image {
 namespace {
@@ -29,11 +29,10 @@ struct TreeOpener {
   Status build_tables() {
     const std::vector<std::size_t> missing_indexes = list_missing_indexes();
     if (missing_indexes.empty()) return {};
-    LayerProvider provider(context, record, stop_token);
     std::vector<OpenLayer> opened_layers;
     std::uint64_t table_bytes = 0;
     for (const ImageLayer& layer : layers.first(missing_indexes.back() + 1)) {
-      RACKPOOL_ASSIGN(opened, provider.open_layer(layer));
+      RACKPOOL_ASSIGN(opened, open_pulled_layer(context, record, layer, stop_token));
       // Opening copies a table to the disk, so this cannot wait for the builder's check.
       RACKPOOL_TRY(check_table_bytes(table_bytes += opened.table.get_content_bytes(), limits));
       opened_layers.push_back(opened);

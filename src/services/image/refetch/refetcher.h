@@ -8,7 +8,7 @@
 
 #include <condition_variable>
 
-#include "services/image/refetch/layer_source.h"
+#include "services/image/pull/layer_source.h"
 #include "services/image/refetch/span_fetcher.h"
 #include "services/support/request_admission.h"
 #include "services/support/retry_timeout.h"

@@ -1,9 +1,57 @@
-#include "services/image/refetch/layer_source.h"
+#include "services/image/pull/layer_source.h"
 
 #include <algorithm>
 #include <set>
 
+#include "core/base/checked_optional.h"
+#include "core/base/errors.h"
+
 namespace rackpool::image {
+namespace {
+
+// Returns the tenant's sources of `layer`, with that of `record` first.
+std::vector<LayerSource> list_record_sources(const Catalog& catalog, const ImageRecord& record,
+                                             const ImageLayer& layer) {
+  std::vector<LayerSource> sources = list_layer_sources(catalog, record.tenant, layer.diff_id);
+  const auto copy = std::make_shared<const ImageRecord>(record);
+  LayerSource own{copy, &copy->layers.at(layer.index), catalog.find_latest_of_registry(record)};
+  // The catalog lacks the record of a running pull, and may have replaced that of an open chain.
+  const auto stored = std::ranges::find_if(sources, [&](const LayerSource& source) {
+    return source.get_name() == own.get_name() && source.record->keychain == record.keychain &&
+           source.record->auth_file == record.auth_file;
+  });
+  if (stored != sources.end()) {
+    std::rotate(sources.begin(), stored, stored + 1);
+  } else {
+    sources.insert(sources.begin(), std::move(own));
+  }
+  return sources;
+}
+
+Result<OpenLayer> open_source_layer(Context& context, const LayerSource& source,
+                                    const std::stop_token& stop_token) {
+  ImageRecord record = *source.record;
+  const bool has_several_endpoints =
+      context.client.describe_endpoints(record.reference.repository.registry).has_several ||
+      !source.layer->blob.urls.empty();
+  std::optional<Result<OpenLayer>> result;
+  const auto attempt = [&](const registry::Keychain& keychain) {
+    record.keychain = keychain;
+    auto opened = LayerProvider(context, record, stop_token).open_layer(*source.layer);
+    // The client has retried an outage, which hides no denial if there is only one endpoint.
+    if (has_error(opened, ErrorCode::access_denied) ||
+        (has_error(opened, ErrorCode::io_error) && has_several_endpoints)) {
+      return Status(tl::unexpected(opened.error()));
+    }
+    result = std::move(opened);
+    return Status{};
+  };
+  std::atomic<bool> needs_helper{false};
+  RACKPOOL_TRY(source.try_credentials(context.client, needs_helper, attempt, stop_token));
+  return get_checked(result);
+}
+
+}  // namespace
 
 std::string LayerSource::get_name() const {
   return record->reference.repository.to_string() + "@" + layer->blob.digest.to_string();
@@ -26,9 +74,9 @@ std::size_t LayerSource::hash_credentials() const {
   return std::hash<std::string>()(text);
 }
 
-Status LayerSource::try_credentials(
-    const registry::Client& client, std::atomic<bool>& needs_helper,
-    const std::function<Status(const registry::Keychain&)>& attempt) const {
+Status LayerSource::try_credentials(const registry::Client& client, std::atomic<bool>& needs_helper,
+                                    const std::function<Status(const registry::Keychain&)>& attempt,
+                                    const std::stop_token& stop_token) const {
   const std::string& host = record->reference.repository.registry;
   Status status;
   std::vector<registry::Keychain> denied_keychains;
@@ -64,7 +112,8 @@ Status LayerSource::try_credentials(
           std::filesystem::is_regular_file(pull.auth_file, error) &&
           registry::Keychain::uses_helper(pull.auth_file, host) == uses_helper &&
           loaded_files.insert(pull.auth_file).second;
-      if ((should_load && is_accepted(registry::Keychain::load(pull.auth_file, host))) ||
+      if ((should_load &&
+           is_accepted(registry::Keychain::load(pull.auth_file, host, stop_token))) ||
           (!uses_helper && is_accepted(pull.keychain))) {
         needs_helper = uses_helper;
         return status;
@@ -97,6 +146,20 @@ std::vector<LayerSource> list_layer_sources(const Catalog& catalog, std::string_
     sources.push_back(std::move(source));
   }
   return sources;
+}
+
+Result<OpenLayer> open_pulled_layer(Context& context, const ImageRecord& record,
+                                    const ImageLayer& layer, const std::stop_token& stop_token) {
+  // After an error, LayerProvider looks for the table again and reports the cause.
+  if (auto found = find_layer_table(context, layer).value_or(std::nullopt)) return *found;
+  std::optional<Error> first_error;
+  for (const LayerSource& source : list_record_sources(context.catalog, record, layer)) {
+    auto opened = open_source_layer(context, source, stop_token);
+    if (opened) return opened;
+    RACKPOOL_TRY(check_not_stopped(stop_token));
+    if (!first_error) first_error = std::move(opened.error());
+  }
+  return tl::unexpected(get_checked(first_error));
 }
 
 }  // namespace rackpool::image

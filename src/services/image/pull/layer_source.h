@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "services/image/catalog/catalog.h"
+#include "services/image/pull/layer_provider.h"
 
 namespace rackpool::image {
 
@@ -26,10 +27,11 @@ struct LayerSource {
   // authentication file holds now, and then those of the pull, for each of `list_credentials`.
   // Credential helpers can block, so they follow the others, unless `needs_helper` is set. The call
   // sets it if only a helper's credentials work. If the registry denies all credentials, it tries
-  // without any.
+  // without any. `stop_token` cancels a helper.
   [[nodiscard]] Status try_credentials(
       const registry::Client& client, std::atomic<bool>& needs_helper,
-      const std::function<Status(const registry::Keychain&)>& attempt) const;
+      const std::function<Status(const registry::Keychain&)>& attempt,
+      const std::stop_token& stop_token = {}) const;
 };
 
 // Returns one source for each repository and blob from which `tenant` has the layer on this node.
@@ -37,5 +39,11 @@ struct LayerSource {
 [[nodiscard]] std::vector<LayerSource> list_layer_sources(const Catalog& catalog,
                                                           std::string_view tenant,
                                                           const Digest& diff_id);
+
+// As LayerProvider::open_layer, for a `record` whose credentials may have expired. A download tries
+// the credentials of `record`'s source, and then the tenant's other sources of `layer`.
+[[nodiscard]] Result<OpenLayer> open_pulled_layer(Context& context, const ImageRecord& record,
+                                                  const ImageLayer& layer,
+                                                  const std::stop_token& stop_token);
 
 }  // namespace rackpool::image
