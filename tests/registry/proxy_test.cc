@@ -77,6 +77,17 @@ TEST_F(ProxyTest, LoopbackHostBypassesTheProxy) {
   EXPECT_TRUE(proxy_.list_requests().empty());
 }
 
+TEST_F(ProxyTest, TlsIsTriedIfTheProxyCannotReachPort80) {
+  options_.hosts["registry.localhost"].allow_plain_http = true;
+  for (const int status : {500, 502, 503, 504}) {
+    MockServer proxy([&](const MockRequest&) { return MockResponse{status}; });
+    set_variable("http_proxy", "http://" + proxy.get_host());
+    set_variable("https_proxy", "http://" + proxy.get_host());
+    EXPECT_THAT(read_blob("registry.localhost"), FailsWith(ErrorCode::io_error, "HTTP 50"));
+    EXPECT_EQ(proxy.list_requests().at(1).target, "registry.localhost:443");
+  }
+}
+
 TEST_F(ProxyTest, ErrorOmitsThePasswordOfAMalformedProxyUrl) {
   for (const std::string& url :
        {"http://user:top#secret@" + proxy_.get_host(), "unknown://user:secret@" + proxy_.get_host(),

@@ -33,6 +33,15 @@ bool suggests_other_scheme(const HttpOutcome& outcome) {
          (outcome.response.status == 0 && outcome.failure == TransportFailure::interrupted);
 }
 
+// For plain HTTP, a proxy reports its own failed connection as a server error. Its timeout may also
+// exceed `stall_timeout`.
+bool suggests_closed_port(const HttpOutcome& outcome, bool is_tls) {
+  const long status = outcome.response.status;
+  return outcome.failure == TransportFailure::unreachable ||
+         (outcome.uses_proxy && !is_tls &&
+          (status >= 500 || (status == 0 && outcome.failure == TransportFailure::stalled)));
+}
+
 // Returns " (CODE)" for the distribution protocol's error code in `body`. The error's message is
 // left out, because a server may echo credentials in it.
 std::string format_error_code(std::string_view body) {
@@ -95,7 +104,7 @@ Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const Repositor
   std::string other_scheme_error;
   // Without a port in the name, each scheme has its own.
   const bool is_default_port_closed =
-      endpoint.url.port.empty() && reply.outcome.failure == TransportFailure::unreachable;
+      endpoint.url.port.empty() && suggests_closed_port(reply.outcome, endpoint.url.is_tls);
   if (endpoint.is_scheme_unknown && reply.origin == endpoint.url.get_origin() &&
       (is_default_port_closed || suggests_other_scheme(reply.outcome))) {
     Endpoint other_endpoint = endpoint;

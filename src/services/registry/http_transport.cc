@@ -229,6 +229,10 @@ HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& 
                     "[registry.hosts.\"",
                     exchange.request.url.get_authority(), "\"] to the settings to permit it"));
   }
+  // A proxy that does not open a tunnel has made no connection to the server.
+  long tunnel_status = 0;
+  curl_easy_getinfo(exchange.handle, CURLINFO_HTTP_CONNECTCODE, &tunnel_status);
+  if (tunnel_status >= 300) return fail(TransportFailure::unreachable, message);
   switch (code) {
     case CURLE_ABORTED_BY_CALLBACK:
       return fail(TransportFailure::stalled,
@@ -277,6 +281,7 @@ HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const Tls
   HttpOutcome outcome =
       build_outcome(exchange, code, message[0] != 0 ? message.data() : curl_easy_strerror(code));
   outcome.peer_scope = get_peer_scope(exchange);
+  outcome.uses_proxy = exchange.uses_proxy;
   curl_easy_reset(handle.get());
   if (code == CURLE_OK) release_handle(std::move(key), std::move(handle));
   // A firewall or a load balancer that has dropped this connection has dropped the idle ones too.

@@ -87,6 +87,7 @@ struct HttpOutcome {
   std::string failure_message;
   // Of the server's address.
   AddressScope peer_scope = AddressScope::global;
+  bool uses_proxy = false;
 };
 
 // Thread-safe.
