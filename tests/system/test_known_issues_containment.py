@@ -1,4 +1,4 @@
-"""Known issues: a fault or a load of one node exceeds its documented effect."""
+"""A fault or a load of one node has no more than its documented effect."""
 
 import os
 import signal
@@ -52,8 +52,6 @@ def test_application_rejoins_after_writer_failure_under_a_data_limit(make_rack, 
 
 
 @needs_root
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="On a full tmpfs, the node that recovers a fenced writer is fenced too.")
 def test_put_on_full_tmpfs_does_not_fence_an_idle_lock_holder(file_system, make_rack, start_client):
     rack = make_rack(1, "60MiB", None, pool_file=file_system / "pool")
     client = start_client(rack, "put_after_end_of_input")

@@ -81,6 +81,8 @@ class Link {
   // Detaches another node's `incarnation` if its process has certainly ended. A back end whose pool
   // process notices that needs nothing.
   virtual void detach_if_exited(Incarnation /*incarnation*/) {}
+  // See Port.
+  [[nodiscard]] virtual bool try_allocate_range(PoolRange /*range*/) { return true; }
   // Called on each tick, so that the fabric can later recognise an older copy of the pool.
   virtual void record_progress() {}
   // Prepares the calling thread for its first access. Repeating it is harmless.

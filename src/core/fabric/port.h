@@ -120,6 +120,11 @@ class Port {
   // thread may still be accessing it. One thread calls it at a time.
   [[nodiscard]] virtual bool try_release_mappings() { return link_->try_release_mappings(); }
   void detach_if_exited(Incarnation incarnation) { link_->detach_if_exited(incarnation); }
+  // A sparse pool on tmpfs allocates a page on its first load or store, and detaches the port if
+  // the file system is full. This allocates `range` of a segment in advance, or returns false.
+  [[nodiscard]] bool try_allocate_range(PoolRange range) {
+    return link_->try_allocate_range(range);
+  }
 
   // Issues `count` random stores through this port, inside its fault box and, for the last quarter
   // of them, outside it. `before_line_store`, if set, gets the offset of each store into a segment.

@@ -35,8 +35,10 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
   const SectionStack::PacedCall call(sections_, Duration::zero());
   outcome_ = {};
   pending_.clear();
-  if (!claim_victim(victim)) return outcome_;
   const std::uint64_t length = victim.permission.sealed_bytes;
+  // The walk also loads bytes that were never stored.
+  if (!try_allocate_range({layout_.get_segment_offset(victim.id), length}) || !claim_victim(victim))
+    return outcome_;
   std::uint64_t pending_bytes = 0;
   bool can_continue = true;
   const auto visit = [&](std::span<const LinkedObject> found) {
@@ -148,7 +150,7 @@ bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects) {
                            get_checked(destination_).permission.sealed_bytes;
   const Bytes copies = load_copies(objects, begin, copies_);
   // The bytes of a reused victim would leave the destination without valid headers.
-  if (!check_claim()) return false;
+  if (!check_claim() || !try_allocate_range({begin, copies.size()})) return false;
 
   changes_.clear();
   PoolOffset offset = begin;
@@ -263,6 +265,11 @@ bool SegmentCleaner::open_destination(std::uint64_t min_bytes) {
   destination_ = table_.open_segment(sample, kDestinationLabel, min_bytes, true);
   outcome_.needs_destination = !destination_;
   return has_destination();
+}
+
+bool SegmentCleaner::try_allocate_range(PoolRange range) {
+  outcome_.needs_destination = !port_.try_allocate_range(range);
+  return !outcome_.needs_destination;
 }
 
 std::uint64_t SegmentCleaner::get_destination_bytes() const {

@@ -34,7 +34,8 @@ class SegmentCleaner {
   struct Outcome {
     // The segment, if this node has emptied it and now owns it as retired.
     std::optional<Segment> retired;
-    // Whether the attempt failed because no segment had room for the copies.
+    // Whether the attempt failed because no segment had room for the copies, or the pool's file
+    // system is full.
     bool needs_destination = false;
     // The bytes of the moved or unlinked objects.
     std::uint64_t removed_bytes = 0;
@@ -64,6 +65,7 @@ class SegmentCleaner {
   bool move_objects(std::span<const LinkedObject> objects);
   bool change_slots();
   bool open_destination(std::uint64_t min_bytes);
+  bool try_allocate_range(PoolRange range);
   // Loads `objects` into `buffer`, relocated to `begin`. Returns them, padded to kSealBytes.
   Bytes load_copies(std::span<const LinkedObject> objects, PoolOffset begin,
                     std::vector<std::byte>& buffer);

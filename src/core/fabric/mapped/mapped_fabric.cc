@@ -156,6 +156,11 @@ class MappedLink final : public Link {
     if (!is_released_.load()) writer_->record_progress();
   }
 
+  [[nodiscard]] bool try_allocate_range(PoolRange range) override {
+    const MappingAccessScope scope(*this);
+    return is_released_.load() || mapping_.try_allocate_range(range);
+  }
+
   [[nodiscard]] DirectAccess get_direct_access() override {
     return {&device_, &faults_.word, writer_->is_in_process()};
   }

@@ -1,9 +1,11 @@
 #include "core/fabric/pool_file/pool_mapping.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 
 #include <cerrno>
@@ -356,6 +358,21 @@ bool PoolMapping::set_writable(std::uint64_t position, std::uint64_t size, bool 
                                         : (position + size) / page_bytes_ * page_bytes_;
   return mprotect(store_mapping_.data() + begin, end - begin,
                   is_writable ? PROT_READ | PROT_WRITE : PROT_READ) == 0;
+}
+
+bool PoolMapping::try_allocate_range(PoolRange range) const {
+  struct statfs file_system = {};
+  struct stat status = {};
+  if (fstatfs(descriptor_.get(), &file_system) != 0 || file_system.f_type != TMPFS_MAGIC ||
+      fstat(descriptor_.get(), &status) != 0 || status.st_blocks * 512 >= status.st_size) {
+    return true;
+  }
+  const std::uint64_t position = layout_.get_position(range.offset);
+  const std::uint64_t skipped_bytes = position % page_bytes_;
+  // EFAULT replaces the SIGBUS of an access. Linux before 5.14 gives EINVAL.
+  return madvise(address_ + position - skipped_bytes, skipped_bytes + range.size,
+                 MADV_POPULATE_READ) == 0 ||
+         errno != EFAULT;
 }
 
 // The range gets the attributes of its neighbours, so that their areas merge.

@@ -17,7 +17,7 @@
 namespace rackpool {
 
 // Thread-safe. A child process does not inherit the mapping. Its addresses must never be passed to
-// a system call, which could access them after a revocation.
+// a system call that accesses their contents, which it could do after a revocation.
 class PoolMapping {
  public:
   // The part of the file that the page tables let this process write.
@@ -88,6 +88,8 @@ class PoolMapping {
   // of the range stays or becomes writable. Returns false if the kernel refuses. Calls must not
   // overlap.
   [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size, bool is_writable);
+  // See Port.
+  [[nodiscard]] bool try_allocate_range(PoolRange range) const;
   // Replaces the mapping with anonymous zero pages. Async-signal-safe.
   void replace();
   void replace_once() {
