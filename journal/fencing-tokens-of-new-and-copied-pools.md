@@ -24,7 +24,7 @@ raises them while the use mark is pending, so the next writer repeats that after
 **Tests.** `test_replaced_pool.py`: `test_tokens_of_a_new_pool_exceed_those_of_its_predecessor` and
 `test_older_copy_repeats_no_token_after_a_reboot`.
 
-**Cost.** Every token is now above 2^53. An attach to a mapped file takes one more `flock`. A restart clears the log of fences.
+**Cost.** Every token of a new pool is above 2^53. An upgraded pool keeps its counters until they are raised. An attach to a mapped file takes one more `flock`. A restart clears the log of fences.
 
 ## Why the two remainders have no fix
 

@@ -57,8 +57,6 @@ def test_acquire_lock_waits_for_the_extensions_of_a_deleted_pool(create_rack):
             assert application.call("lock", "name") != "ok" or not is_running(pid)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="`lock` forwards a signal that the command has already received.")
 def test_signal_to_the_process_group_reaches_the_command_once(make_rack):
     # Real-time signals are queued, and delivered in order. SIGRTMIN + 1 ends the count.
     source = ("import signal;"

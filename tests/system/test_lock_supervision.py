@@ -219,3 +219,23 @@ def test_lost_lock_reports_a_command_that_it_cannot_kill(unkillable_command):
 def test_command_of_another_uid_dies_before_the_next_holder(unkillable_command):
     rack, _, pid = unkillable_command
     assert_dead_before_next_holder(rack, pid)
+
+
+@pytest.mark.parametrize("prefix", [[], ["setsid"]])
+def test_signals_to_the_group_and_to_each_process_arrive_once(rack, prefix):
+    # Real-time signals are queued, and delivered in order. SIGRTMIN + 1 ends each count.
+    source = ("import signal;"
+              "numbers = [signal.SIGRTMIN, signal.SIGRTMIN + 1];"
+              "signal.pthread_sigmask(signal.SIG_BLOCK, numbers);"
+              "signal.alarm(30);"
+              "print(flush=True);"
+              "[print(len(list(iter(lambda: signal.sigwait(numbers), numbers[1]))), flush=True)"
+              " for _ in range(6)]")
+    command = rack.build_command("lock", "name", "--", *prefix, sys.executable, "-c", source)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as holder:
+        assert holder.stdout.readline() == b"\n"
+        for pid in [-holder.pid, holder.pid, get_supervisor_pid(holder)] * 2:
+            os.kill(pid, signal.SIGRTMIN)
+            holder.send_signal(signal.SIGRTMIN + 1)
+            assert holder.stdout.readline() == b"1\n", pid
+    assert holder.returncode == 0

@@ -1,5 +1,6 @@
 #include "tools/cli/supervisor.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
@@ -7,10 +8,13 @@
 
 #include <array>
 #include <fstream>
+#include <map>
+#include <span>
 
 #include "core/base/errors.h"
 #include "core/base/priority_boost.h"
 #include "services/support/process.h"
+#include "tools/cli/group_signal_detector.h"
 #include "tools/cli/process_tree.h"
 
 namespace rackpool::cli {
@@ -65,18 +69,22 @@ bool has_tracer() {
   return !tracer_pid.empty() && tracer_pid != "0";
 }
 
-// Forwards signals until `exit_pipe` is readable. Returns only if a signal has killed the
-// supervisor.
-void exit_with_supervisor(pid_t supervisor_pid, int signal_descriptor, int exit_pipe) {
+// Forwards signals to `signal_pipe` until `exit_pipe` is readable. As signals, they could merge
+// with the supervisor's own. Returns only if a signal has killed the supervisor.
+void exit_with_supervisor(pid_t supervisor_pid, int signal_descriptor, int signal_pipe,
+                          int exit_pipe) {
   std::array<pollfd, 2> sources{{{signal_descriptor, POLLIN}, {exit_pipe, POLLIN}}};
   while (sources[1].revents == 0) {
     ::poll(sources.data(), sources.size(), -1);
     for (signalfd_siginfo signal{}; ::read(signal_descriptor, &signal, sizeof signal) > 0;) {
       if (is_terminal_group_signal(signal)) continue;
-      ::kill(supervisor_pid, static_cast<int>(signal.ssi_signo));
+      std::ignore = ::write(signal_pipe, &signal, sizeof signal);
       // As the kernel does, so that a stopped command handles the hangup.
-      if (signal.ssi_signo == SIGHUP && signal.ssi_code == SI_KERNEL)
+      if (signal.ssi_signo == SIGHUP && signal.ssi_code == SI_KERNEL) {
+        signal.ssi_signo = SIGCONT;
+        std::ignore = ::write(signal_pipe, &signal, sizeof signal);
         ::kill(supervisor_pid, SIGCONT);
+      }
     }
   }
   if (unsigned char exit_code = 0; ::read(exit_pipe, &exit_code, 1) == 1) ::_exit(exit_code);
@@ -87,21 +95,22 @@ void exit_with_supervisor(pid_t supervisor_pid, int signal_descriptor, int exit_
 
 class Supervisor {
  public:
-  Supervisor(ProcessTree& processes, pid_t client_pid, int signal_descriptor)
-      : processes_(processes), client_pid_(client_pid), signal_descriptor_(signal_descriptor) {}
+  Supervisor(ProcessTree& processes, pid_t client_pid, int signal_descriptor, int signal_pipe)
+      : processes_(processes),
+        client_pid_(client_pid),
+        signal_descriptor_(signal_descriptor),
+        signal_pipe_(signal_pipe) {}
 
   // Returns true if the command has exited normally.
   bool wait_for_command(LockLease& lease) {
     // A command that job control has stopped keeps its lock.
     const auto is_paused = [this] { return !is_job_stopped_ && is_process_stopped(client_pid_); };
     while (::getppid() == client_pid_ && lease.renew(is_paused)) {
-      std::array<pollfd, 2> sources{
-          {{signal_descriptor_, POLLIN}, {lease.get_descriptor(), POLLIN}}};
+      std::array<pollfd, 3> sources{
+          {{signal_descriptor_, POLLIN}, {signal_pipe_, POLLIN}, {lease.get_descriptor(), POLLIN}}};
       const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(lease.get_renewal_delay());
       ::poll(sources.data(), sources.size(), std::max<int>(timeout.count(), 0));
-      signalfd_siginfo signal{};
-      if (::read(signal_descriptor_, &signal, sizeof signal) <= 0) continue;
-      handle_signal(signal);
+      if (!receive_signals()) continue;
       processes_.handle_events();
       if (const std::optional<int> exit_code = processes_.get_exit_code()) {
         return !processes_.was_command_signalled() && !is_terminating_ &&
@@ -112,26 +121,66 @@ class Supervisor {
   }
 
  private:
-  void handle_signal(const signalfd_siginfo& signal) {
+  // Returns whether there was a signal.
+  bool receive_signals() {
+    signalfd_siginfo client_signal{};
+    const bool has_client_signal = ::read(signal_pipe_, &client_signal, sizeof client_signal) > 0;
+    // A signal to the group has reached this process before the client, so it is handled first.
+    std::array<signalfd_siginfo, NSIG> signals{};
+    const ssize_t size =
+        std::max<ssize_t>(::read(signal_descriptor_, signals.data(), sizeof signals), 0);
+    for (const signalfd_siginfo& signal : std::span(signals).first(size / sizeof signals[0]))
+      handle_own_signal(signal);
+    if (has_client_signal) handle_client_signal(client_signal);
+    return has_client_signal || size > 0;
+  }
+
+  void handle_own_signal(const signalfd_siginfo& signal) {
     const int number = static_cast<int>(signal.ssi_signo);
+    record_signal(number);
+    // Job control signals the whole process group.
+    if (number == SIGCHLD || number == SIGCONT || is_stop_signal(number)) return;
+    const bool is_for_group = group_signal_detector_.consume_group_signal(number);
+    if (is_terminal_group_signal(signal)) return;
+    if (is_for_group) {
+      group_senders_[number] = signal.ssi_pid;
+    } else {
+      forward_signal(number);
+    }
+  }
+
+  void handle_client_signal(const signalfd_siginfo& signal) {
+    const int number = static_cast<int>(signal.ssi_signo);
+    record_signal(number);
+    const auto sender = group_senders_.extract(number);
+    const std::optional<pid_t> pid = processes_.get_command_pid();
+    // The command may have left the group.
+    if (sender && sender.mapped() == signal.ssi_pid && pid && ::getpgid(*pid) == ::getpgrp())
+      return;
+    forward_signal(number);
+  }
+
+  void record_signal(int number) {
     if (!is_signal_ignored(number)) {
       is_terminating_ |= number == SIGTERM;
       is_interrupted_ |= number == SIGHUP || number == SIGINT || number == SIGQUIT;
       is_job_stopped_ |= is_stop_signal(number);
     }
     if (number == SIGCONT) is_job_stopped_ = false;
-    // Job control signals the whole process group.
-    if (number == SIGCHLD || number == SIGPIPE || is_stop_signal(number) ||
-        (number == SIGCONT && std::cmp_not_equal(signal.ssi_pid, client_pid_)) ||
-        is_terminal_group_signal(signal)) {
-      return;
-    }
-    if (const std::optional<pid_t> pid = processes_.get_command_pid()) ::kill(*pid, number);
+  }
+
+  void forward_signal(int number) const {
+    const std::optional<pid_t> pid = processes_.get_command_pid();
+    if (pid && number != SIGPIPE) ::kill(*pid, number);
   }
 
   ProcessTree& processes_;
   pid_t client_pid_;
   int signal_descriptor_;
+  int signal_pipe_;
+  GroupSignalDetector group_signal_detector_;
+  // By signal number, the sender of a signal to the group whose copy from the client is due.
+  std::map<int, std::uint32_t> group_senders_;
   bool is_job_stopped_ = false;
   bool is_terminating_ = false;
   // Whether a signal has arrived that a command may handle without exiting.
@@ -172,6 +221,10 @@ Result<int> supervise_command(const std::vector<std::string>& arguments, LockLea
   RACKPOOL_ASSIGN(client_signals,
                   receive_signals_except({SIGCHLD, SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU}));
   RACKPOOL_ASSIGN(exit_pipe, create_pipe());
+  // Both processes keep both ends open, so neither gets SIGPIPE or the end of the input.
+  RACKPOOL_ASSIGN(signal_pipe, create_pipe());
+  for (const int end : {signal_pipe.reader.get(), signal_pipe.writer.get()})
+    ::fcntl(end, F_SETFL, O_NONBLOCK);
   // As after `job & exec rackpool lock`.
   const std::set<pid_t> unrelated_pids = list_children();
   if (!is_traced) ::prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -182,7 +235,8 @@ Result<int> supervise_command(const std::vector<std::string>& arguments, LockLea
   if (supervisor_pid > 0) {
     const ScopedPriorityBoost boost;
     exit_pipe.writer = {};
-    exit_with_supervisor(supervisor_pid, client_signals.get(), exit_pipe.reader.get());
+    exit_with_supervisor(supervisor_pid, client_signals.get(), signal_pipe.writer.get(),
+                         exit_pipe.reader.get());
     std::string message = "its supervising process was killed, or stopped for too long";
     if (!is_traced) {
       for (const pid_t pid : kill_descendants_except(unrelated_pids))
@@ -194,14 +248,18 @@ Result<int> supervise_command(const std::vector<std::string>& arguments, LockLea
   ::prctl(PR_SET_PDEATHSIG, SIGCHLD);
 
   RACKPOOL_ASSIGN(processes, ProcessTree::create(arguments, previous_mask, is_traced));
+  // Its child process must exist before the command starts, and must not count as a background
+  // process.
+  std::optional<Supervisor> supervisor(std::in_place, processes, client_pid, signals.get(),
+                                       signal_pipe.reader.get());
   std::optional<ScopedPriorityBoost> boost(std::in_place);
   RACKPOOL_TRY(lease.start());
   if (::getppid() == client_pid) processes.start_command();
-  const bool is_normal_exit =
-      Supervisor(processes, client_pid, signals.get()).wait_for_command(lease);
+  const bool is_normal_exit = supervisor->wait_for_command(lease);
   if (!is_normal_exit) processes.kill_all();
   const Status status = lease.release();
   boost.reset();
+  supervisor.reset();
   const int exit_code = processes.get_exit_code().value_or(kSignalExitCodeBase + SIGKILL);
   if (!status) {
     processes.kill_all();
