@@ -37,12 +37,5 @@ An import can take a tenant beyond its quota, which then refuses its puts until 
 ## Packing
 
 The test of these fixes, a model-run test, filled 64 MiB with values of five sizes up to 1 MiB. Three imports still lacked one of 150, because small values had taken the room of large
-ones. A file is now imported in up to three passes by falling size, each of which reads it again. The case `large-and-small` failed in 4 of 8 runs before that, and in none of 8 after.
-With the five sizes, the first import could still fail, because values of 300 kB and 500 kB shared a pass. Above 64 KiB, each doubling of the size now has 16 passes, each of which reads only the blocks
-that hold its values. The cases `many-sizes` and `tight-packing` show that.
-
-## Still open
-
-A pipe has one pass and no plan. Packing by falling size is also a heuristic: the test of the core's fixes saved 84 values that cycle through 850,000, 610,000 and 550,000 bytes in
-64 MiB, of which 79 import. Version 0.2.0 imported all of them, in the file's order. `test_a_backup_with_three_large_sizes_imports_whole` is expected to fail. An exact fix
-needs the source's placement in the export, or a packing that is planned from all sizes.
+ones. Small values are now imported last. The case `large-and-small` failed in 4 of 8 runs before that, and in none of 8 after.
+The order of the large ones is [planned](import-packing.md).

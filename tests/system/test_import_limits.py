@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import subprocess
 from ctypes import byref, c_size_t
 
 import pytest
@@ -53,8 +54,6 @@ def test_a_backup_at_a_limit_imports_whole_and_repeatably(make_rack, tmp_path, t
         assert target.run_command("tenants", "--json").stdout == expected_usage
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A pipe is read once, so its values cannot be ordered by size.")
 def test_a_backup_of_a_full_pool_imports_from_a_pipe(make_rack):
     source = make_rack(nodes=1, pool_size="64MiB")
     fill_pool(source, [b"a", b"b"], (1 << 20, 60_000, 60_000, 500_000, 300_000))
@@ -62,11 +61,21 @@ def test_a_backup_of_a_full_pool_imports_from_a_pipe(make_rack):
     make_rack(nodes=1, pool_size="64MiB").run_command("import", "--all-tenants", "-", input=backup)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Falling sizes pack worse than one value of each size in a segment.")
 def test_a_backup_with_three_large_sizes_imports_whole(make_rack, tmp_path):
     source = make_rack(nodes=1, pool_size="64MiB")
     fill_pool(source, [b"a"], (850_000, 610_000, 550_000))
     source.run_command("export", "--all-tenants", tmp_path / "backup")
     target = make_rack(nodes=1, pool_size="64MiB")
     target.run_command("import", "--all-tenants", tmp_path / "backup")
+
+
+@pytest.mark.parametrize("limit", ["prlimit --fsize=3000000", "env TMPDIR=/missing"])
+def test_a_pipe_imports_whole_without_temporary_space(make_rack, limit):
+    source = make_rack(nodes=1, pool_size="32MiB")
+    fill_pool(source, [b"a"], [100, 5000, 30_000, 300_000])
+    backup = source.run_command("export", "--all-tenants", "-").stdout
+    target = make_rack(nodes=1, pool_size="128MiB", transport="tcp")
+    subprocess.run([*limit.split(), *target.build_command("import", "--all-tenants", "-")],
+                   input=backup, check=True)
+    assert (target.run_command("tenants", "--json").stdout
+            == source.run_command("tenants", "--json").stdout)

@@ -51,6 +51,10 @@ struct detail::Access {
   // Exempts all sessions of this session's incarnation from the tenants' quotas. A backup that was
   // within them must be restored whole, although they are only estimated.
   static void begin_import(Session& session);
+  // Waits as `open_session` does.
+  [[nodiscard]] static Result<PoolOptions> get_pool_options(Node& node);
+  // Returns how much of a segment a value of up to kMaxValueBytes occupies.
+  [[nodiscard]] static std::uint64_t compute_block_bytes(Key key, std::size_t value_size);
   using KeyVisitor = std::function<void(Key)>;
   // If the index could overflow, chooses the bucket of each key that `visit_keys` passes to its
   // argument; see core/index/insert_plan.h. It must precede the node's first write.

@@ -1,14 +1,15 @@
 // rackpool export and import.
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 
 #include <atomic>
-#include <bit>
 #include <csignal>
 #include <iostream>
 #include <map>
 
 #include "core/base/file_descriptor.h"
+#include "core/base/segment_packing.h"
 #include "core/base/units.h"
 #include "core/node/access.h"
 #include "services/support/file_replacement.h"
@@ -186,16 +187,43 @@ class ExportCommand : public BackupCommand {
   }
 };
 
+// Returns an unnamed and unbuffered file in $TMPDIR, or null.
+File create_spool_file() {
+  std::error_code ignored;
+  const fs::path directory = fs::temp_directory_path(ignored);
+  if (directory.empty()) return {nullptr, std::fclose};
+  std::string path = directory / "rackpool-import-XXXXXX";
+  const int descriptor = ::mkostemp(path.data(), O_CLOEXEC);
+  File file(descriptor >= 0 && ::unlink(path.c_str()) == 0 ? ::fdopen(descriptor, "w+") : nullptr,
+            std::fclose);
+  if (file) std::setvbuf(file.get(), nullptr, _IONBF, 0);
+  // A file size limit then fails the write instead.
+  ::signal(SIGXFSZ, SIG_IGN);
+  return file;
+}
+
 class ImportCommand : public BackupCommand {
   using Blocks = std::vector<BackupReader::Position>;
 
-  // Of a seekable file.
+  // The pass of the values whose position in the pool is not planned. They come last, and fill the
+  // tails of segments. Each other pass has the values of one block size.
+  static constexpr std::uint64_t kUnplannedPass = 0;
+
+  // Of a seekable file. The passes have only the selected records.
   struct Contents {
     Blocks scanned;
     Blocks amendments;
     // The scanned blocks that have records of each pass.
-    std::map<std::size_t, Blocks, std::greater<>> passes;
+    std::map<std::uint64_t, Blocks> passes;
+    BlockCounts planned_counts;
     std::uint64_t record_count = 0;
+  };
+
+  // The records of one pass that remain.
+  struct PassCursor {
+    std::span<const BackupReader::Position> blocks;
+    std::string payload;
+    std::string_view remaining_payload;
   };
 
   Status transfer_values(Node& node, const GlobalOptions& options) override {
@@ -206,32 +234,22 @@ class ImportCommand : public BackupCommand {
     const bool is_seekable = ::ftello(file.get()) >= 0;
     BackupReader reader(file.get(), name);
     RACKPOOL_ASSIGN(exported_tenant, reader.read_header());
-    Contents contents;
-    if (is_seekable) RACKPOOL_TRY(verify_export(reader, contents));
     if (options.has_explicit_tenant) {
       (exported_tenant.empty() ? selected_tenant_ : new_tenant_) = options.tenant;
     } else if (exported_tenant.empty() && !has_all_tenants_) {
       return make_error(ErrorCode::invalid_argument,
                         name + " is an export of all tenants; give --all-tenants or --tenant");
     }
-    RACKPOOL_TRY(detail::Access::plan_import(node, contents.record_count, [&](const auto& visit) {
-      return visit_keys(reader, contents, visit);
-    }));
-    const auto import_pass = [&](std::optional<std::size_t> pass) {
-      return run_parallel_sessions(node, [&](SessionThread& thread) {
-        return import_section(thread.session, reader, pass, thread.stop_token);
-      });
-    };
-    Status status = is_seekable ? Status() : import_pass(std::nullopt);
-    for (const auto& [pass, blocks] : contents.passes) {
-      reader.select_blocks(blocks);
-      status = import_pass(pass);
-      if (!status) break;
-    }
+    RACKPOOL_ASSIGN(pool_options, detail::Access::get_pool_options(node));
+    segment_bytes_ = pool_options.segment_bytes;
+    Contents contents;
+    if (is_seekable) RACKPOOL_TRY(verify_export(reader, contents));
+    Status status = is_seekable ? import_contents(node, reader, contents)
+                                : import_pipe(node, reader, pool_options.pool_bytes);
     const std::uint64_t scanned_count = value_count_;
     if (status) {
       is_seekable ? reader.select_blocks(contents.amendments) : reader.begin_amendments();
-      status = node.open_session().and_then(
+      status = open_import_session(node).and_then(
           [&](Session session) { return import_section(session, reader, std::nullopt, {}); });
     }
     if (status && value_count_ == 0) {
@@ -244,24 +262,39 @@ class ImportCommand : public BackupCommand {
     return status;
   }
 
-  // A file is imported in passes by falling size, so that smaller values fill the tails that large
-  // ones leave in segments. Each doubling has 16 passes, and values below 68 KiB share the last.
-  static std::size_t get_pass(const BackupRecord& record) {
-    const auto size = std::max<std::size_t>(record.value ? record.value->size() : 0, 64 << 10);
-    return size - size % (std::bit_floor(size) / 16);
+  static Result<Session> open_import_session(Node& node) {
+    Result<Session> session = node.open_session();
+    if (session) detail::Access::begin_import(*session);
+    return session;
   }
 
-  static Status verify_export(BackupReader& reader, Contents& contents) {
+  // `record` has the tenant that it is imported for.
+  [[nodiscard]] std::uint64_t get_pass(const BackupRecord& record) const {
+    if (!record.value || record.value->size() > kMaxValueBytes) return kUnplannedPass;
+    const std::uint64_t block_bytes =
+        detail::Access::compute_block_bytes(record.key, record.value->size());
+    return is_packed_by_plan(block_bytes, segment_bytes_) ? block_bytes : kUnplannedPass;
+  }
+
+  Status add_scanned_block(std::string_view payload, BackupReader::Position position,
+                           Contents& contents) const {
+    while (!payload.empty()) {
+      RACKPOOL_ASSIGN(record, take_record(payload));
+      ++contents.record_count;
+      if (!select_record(record)) continue;
+      const std::uint64_t pass = get_pass(record);
+      if (pass != kUnplannedPass) ++contents.planned_counts[pass];
+      Blocks& blocks = contents.passes[pass];
+      if (blocks.empty() || blocks.back().offset != position.offset) blocks.push_back(position);
+    }
+    contents.scanned.push_back(position);
+    return {};
+  }
+
+  Status verify_export(BackupReader& reader, Contents& contents) const {
     BackupReader::Position position = reader.get_position();
-    RACKPOOL_TRY(reader.read_section([&](std::string_view payload) -> Status {
-      while (!payload.empty()) {
-        RACKPOOL_ASSIGN(record, take_record(payload));
-        ++contents.record_count;
-        Blocks& blocks = contents.passes[get_pass(record)];
-        if (blocks.empty() || blocks.back().offset != position.offset) blocks.push_back(position);
-      }
-      contents.scanned.push_back(std::exchange(position, reader.get_position()));
-      return {};
+    RACKPOOL_TRY(reader.read_section([&](std::string_view payload) {
+      return add_scanned_block(payload, std::exchange(position, reader.get_position()), contents);
     }));
     reader.begin_amendments();
     position = reader.get_position();
@@ -269,6 +302,96 @@ class ImportCommand : public BackupCommand {
       contents.amendments.push_back(std::exchange(position, reader.get_position()));
       return Status();
     });
+  }
+
+  // Imports the scanned section of a seekable file.
+  Status import_contents(Node& node, BackupReader& reader, Contents& contents) {
+    RACKPOOL_TRY(detail::Access::plan_import(node, contents.record_count, [&](const auto& visit) {
+      return visit_keys(reader, contents, visit);
+    }));
+    RACKPOOL_TRY(import_planned_values(node, reader, contents));
+    reader.select_blocks(contents.passes[kUnplannedPass]);
+    return import_in_parallel(node, reader, kUnplannedPass);
+  }
+
+  // A plan needs all sizes in advance, so the scanned section is copied to a temporary file first.
+  // What exceeds `max_spool_bytes` or half of that file system's free space is imported unplanned.
+  Status import_pipe(Node& node, BackupReader& reader, std::uint64_t max_spool_bytes) {
+    const File spool = create_spool_file();
+    if (struct statvfs space = {}; spool && ::fstatvfs(::fileno(spool.get()), &space) == 0) {
+      max_spool_bytes = std::min(max_spool_bytes, space.f_bavail * space.f_frsize / 2);
+      BackupWriter writer(spool.get(), "the temporary file");
+      Contents contents;
+      std::string unspooled_payload;
+      const std::stop_source stop_source;
+      const auto spool_block = [&](std::string_view payload) -> Status {
+        const BackupReader::Position position{static_cast<std::uint64_t>(::ftello(spool.get())),
+                                              writer.get_checksum()};
+        if (position.offset + payload.size() <= max_spool_bytes && writer.write_block(payload))
+          return add_scanned_block(payload, position, contents);
+        unspooled_payload = payload;
+        stop_source.request_stop();
+        return {};
+      };
+      const Status read_status = reader.read_section(spool_block, stop_source.get_token());
+      std::clearerr(spool.get());
+      if (std::fseek(spool.get(), 0, SEEK_SET) != 0)
+        return make_system_error("cannot read the temporary file");
+      BackupReader spool_reader(spool.get(), "the temporary file");
+      RACKPOOL_TRY(import_contents(node, spool_reader, contents));
+      RACKPOOL_TRY(read_status);
+      RACKPOOL_ASSIGN(session, open_import_session(node));
+      RACKPOOL_TRY(import_block(session, unspooled_payload, std::nullopt));
+    }
+    return import_in_parallel(node, reader, std::nullopt);
+  }
+
+  // One session writes the values of one planned segment after another. The allocator claims a
+  // segment only for a value that fits no tail, so it needs no more of them than the plan has.
+  Status import_planned_values(Node& node, BackupReader& reader, const Contents& contents) {
+    const std::vector<SegmentPattern> patterns =
+        plan_segment_packing(contents.planned_counts, segment_bytes_);
+    std::map<std::uint64_t, PassCursor> cursors;
+    for (const auto& [pass, blocks] : contents.passes) cursors[pass].blocks = blocks;
+    RACKPOOL_ASSIGN(session, open_import_session(node));
+    std::string payload;
+    for (const SegmentPattern& pattern : patterns) {
+      for (std::uint64_t index = 0; index < pattern.segment_count; ++index) {
+        for (const auto& [pass, count] : pattern.blocks) {
+          payload.clear();
+          RACKPOOL_TRY(copy_records(session, reader, pass, count, cursors[pass], payload));
+          RACKPOOL_TRY(import_block(session, payload, std::nullopt));
+        }
+      }
+    }
+    return {};
+  }
+
+  // Appends the next `record_count` records of `pass` to `output`, apart from those that an earlier
+  // import has saved. Overwriting them would leave garbage in the planned segments.
+  Status copy_records(Session& session, BackupReader& reader, std::uint64_t pass,
+                      std::uint64_t record_count, PassCursor& cursor, std::string& output) {
+    while (record_count != 0) {
+      if (cursor.remaining_payload.empty()) {
+        if (cursor.blocks.empty())
+          return make_error(ErrorCode::corrupt, path_ + " has changed during the import");
+        reader.select_blocks(cursor.blocks.first(1));
+        cursor.blocks = cursor.blocks.subspan(1);
+        RACKPOOL_TRY(reader.read_section([&](std::string_view payload) {
+          cursor.remaining_payload = cursor.payload = payload;
+          return Status();
+        }));
+      }
+      RACKPOOL_ASSIGN(record, take_record(cursor.remaining_payload));
+      if (!select_record(record) || get_pass(record) != pass) continue;
+      if (has_saved_value(session, record.key, record.value.value_or(Bytes()))) {
+        ++value_count_;
+      } else {
+        append_record(record, output);
+      }
+      --record_count;
+    }
+    return {};
   }
 
   Status visit_keys(BackupReader& reader, const Contents& contents,
@@ -294,10 +417,16 @@ class ImportCommand : public BackupCommand {
     return true;
   }
 
+  Status import_in_parallel(Node& node, BackupReader& reader, std::optional<std::uint64_t> pass) {
+    return run_parallel_sessions(node, [&](SessionThread& thread) {
+      detail::Access::begin_import(thread.session);
+      return import_section(thread.session, reader, pass, thread.stop_token);
+    });
+  }
+
   // Without a `pass`, it imports every record.
   Status import_section(Session& session, BackupReader& reader, std::optional<std::size_t> pass,
                         const std::stop_token& stop_token) {
-    detail::Access::begin_import(session);
     return reader.read_section(
         [&](std::string_view payload) { return import_block(session, payload, pass); }, stop_token);
   }
@@ -306,7 +435,7 @@ class ImportCommand : public BackupCommand {
     std::vector<Write> writes;
     while (!payload.empty()) {
       RACKPOOL_ASSIGN(record, take_record(payload));
-      if ((pass && pass != get_pass(record)) || !select_record(record)) continue;
+      if (!select_record(record) || (pass && pass != get_pass(record))) continue;
       if (record.value) {
         writes.push_back({record.key, *record.value});
         continue;
@@ -326,14 +455,18 @@ class ImportCommand : public BackupCommand {
     return status;
   }
 
+  static bool has_saved_value(Session& session, Key key, Bytes expected_value) {
+    const Result<std::string> value = session.get_string(key);
+    return value && std::ranges::equal(to_bytes(*value), expected_value);
+  }
+
   // A batch needs adjacent blocks and waits for space only once, so a single value may still fit.
   // An overwrite needs space too, so a value that an earlier import has saved is skipped. That
   // holds for all writes from the first refusal on, since a key may occur again.
   static Status save_refused_values(Session& session, std::span<Write> writes) {
     const auto is_saved = [](const Write& write) { return write.result.has_value(); };
     for (Write& write : std::span(std::ranges::find_if_not(writes, is_saved), writes.end())) {
-      const Result<std::string> value = session.get_string(write.key);
-      write.result = value && std::ranges::equal(to_bytes(*value), write.value)
+      write.result = has_saved_value(session, write.key, write.value)
                          ? Version{}
                          : session.put(write.key, write.value);
       RACKPOOL_TRY(write.result);
@@ -341,6 +474,7 @@ class ImportCommand : public BackupCommand {
     return {};
   }
 
+  std::uint64_t segment_bytes_ = 0;
   std::atomic<std::uint64_t> value_count_ = 0;
   std::optional<std::string> selected_tenant_;
   std::optional<std::string> new_tenant_;

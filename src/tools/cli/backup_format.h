@@ -53,6 +53,8 @@ class BackupWriter {
   [[nodiscard]] Status write_block(std::string_view payload);
   // Waits for the disk of a file or block device, whose write errors only this reports.
   [[nodiscard]] Status synchronise_file();
+  // Of the last block. It must not run while another thread writes.
+  [[nodiscard]] std::uint64_t get_checksum() const { return checksum_; }
 
  private:
   [[nodiscard]] Status append_block(std::string_view payload);
