@@ -14,3 +14,6 @@ a container loses its pool at each restart within one boot, so root is not refus
 **Test.** `test_missing_pool.py::test_pool_that_was_deleted_at_logout_is_not_replaced`.
 
 **Cost.** After such a loss, the user must run `down` once. Earlier releases' `down` leaves `nodes/pool.boot` behind.
+
+**Still open.** The values are lost (`test_kept_pool_survives_a_logout`). No other large tmpfs is writable for such a user and outlives the
+session. `down --keep-pool` would have to move the pool to a disk, which is impossible while an application maps it; that has not been tried.

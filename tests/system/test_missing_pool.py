@@ -49,8 +49,9 @@ def test_restart_replaces_a_missing_pool_file_in_memory(create_rack):
             pool_file.unlink()
 
 
-@pytest.mark.parametrize("pool_file", [None, "/dev/shm/pool"], ids=["memory", "pool-file"])
-def test_pool_that_was_deleted_at_logout_is_not_replaced(create_rack, tmp_path, pool_file):
+@pytest.fixture
+def unprivileged_rack(create_rack, tmp_path):
+    """A rack of the user `nobody`, on a Machine in `tmp_path`/machine."""
     root = create_rack().directory.parent
     root.chmod(0o777)
     for name in ("rackpool", "rackpool-node"):
@@ -61,32 +62,43 @@ def test_pool_that_was_deleted_at_logout_is_not_replaced(create_rack, tmp_path, 
     program.chmod(0o755)
     machine = Machine(tmp_path / "machine", program=program)
     rack = Rack(root / "unprivileged", machine.program)
+    yield rack, machine
+    rack.run_command("down", reap_timeout=0)
+    machine.close()
 
-    def stop_and_log_out():
-        rack.put_value("key", b"saved")
+
+def save_value_and_log_out(rack, machine, pool_file=None):
+    rack.start_nodes(1, "16MiB", pool_file=pool_file)
+    rack.put_value("key", b"saved")
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    # As logind's RemoveIPC, in the machine's own /dev/shm.
+    subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}",
+                    "find", "/dev/shm", "-mindepth", "1", "-delete"], check=True)
+
+
+@pytest.mark.parametrize("pool_file", [None, "/dev/shm/pool"], ids=["memory", "pool-file"])
+def test_pool_that_was_deleted_at_logout_is_not_replaced(unprivileged_rack, tmp_path, pool_file):
+    rack, machine = unprivileged_rack
+    options = {"nodes": 1, "pool_size": "16MiB", "pool_file": pool_file}
+    save_value_and_log_out(rack, machine, pool_file)
+    for _ in range(2):
+        rack.expect_error(EXIT_NOT_FOUND, "was deleted with its values", "up", **options)
         rack.run_command("down", "--keep-pool", reap_timeout=0)
-        # As logind's RemoveIPC, in the machine's own /dev/shm.
-        subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}",
-                        "find", "/dev/shm", "-mindepth", "1", "-delete"], check=True)
+    rack.run_command("down", reap_timeout=0)
+    rack.assert_removed()
 
-    try:
-        rack.start_nodes(1, "16MiB", pool_file=pool_file)
-        stop_and_log_out()
-        for _ in range(2):
-            rack.expect_error(EXIT_NOT_FOUND, "was deleted with its values", "up", nodes=1,
-                              pool_size="16MiB", pool_file=pool_file)
-            rack.run_command("down", "--keep-pool", reap_timeout=0)
-        rack.run_command("down", reap_timeout=0)
-        rack.assert_removed()
+    save_value_and_log_out(rack, machine, pool_file)
+    (tmp_path / "machine/boot_id").write_text(f"{uuid.uuid4()}\n")
+    assert "is gone with its values" in rack.run_command("up", **options).stderr
 
-        rack.start_nodes(1, "16MiB", pool_file=pool_file)
-        stop_and_log_out()
-        (tmp_path / "machine/boot_id").write_text(f"{uuid.uuid4()}\n")
-        result = rack.run_command("up", nodes=1, pool_size="16MiB", pool_file=pool_file)
-        assert "is gone with its values" in result.stderr
-    finally:
-        rack.run_command("down", reap_timeout=0)
-        machine.close()
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="RemoveIPC deletes every file that a user owns below /dev/shm.")
+def test_kept_pool_survives_a_logout(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value_and_log_out(rack, machine)
+    rack.start_nodes(1, "16MiB")
+    assert rack.get_value("key") == b"saved"
 
 
 def test_missing_device_is_not_replaced_by_a_file(create_rack, tmp_path):
