@@ -23,6 +23,11 @@ and such a call inside a read section could only fail.
 **Cost.** The first `rackpool lock` of each pool takes 1.5 s, also after an upgrade or a `restore`. `down` takes 1.5 s longer if
 a failed holder has left an extension.
 
+That wait ignores `--timeout` (`test_first_lock_of_a_pool_returns_within_its_timeout`, which is expected to fail). Writing the canaries when
+the pool is created, so that the wait counts from its first epoch, was tried. Two commands then overlapped in
+`test_new_pool_waits_for_the_extensions_of_another_pool`, because a pool can be created before the one that it replaces stops. Failing at
+the timeout would refuse a free lock.
+
 ## A pool that vanishes
 
 If the file was deleted by something else, `down` could not read its extensions and did not wait, so `acquire_lock` in the next pool succeeded at once.
