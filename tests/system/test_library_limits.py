@@ -50,6 +50,16 @@ def test_node_rejoins_under_address_space_limit(make_rack, start_client, tmp_pat
     assert start_client(rack, "rejoin_with_address_space_limit", margin_bytes).read_line() == "ok"
 
 
+@pytest.mark.parametrize("transport, scenario", [
+    ("file", "join_again_with_address_space_limit"),
+    pytest.param("native", "join_with_address_space_limit", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a native join maps the pool six times"))])
+def test_join_needs_three_mappings(make_rack, start_client, tmp_path, transport, scenario):
+    rack = make_rack(1, "4GiB", "fast", index_capacity=4096, pool_file=tmp_path / "pool",
+                     transport=transport)
+    assert start_client(rack, scenario, 15 << 30).read_line() == "ok"
+
+
 @pytest.mark.parametrize("transport", ["file", "native"])
 def test_fenced_sessions_keep_failing_while_their_pool_is_unmapped(make_rack, start_client,
                                                                    transport):

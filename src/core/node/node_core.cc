@@ -10,6 +10,8 @@
 namespace rackpool::detail {
 namespace {
 
+constexpr int kMaxReleaseRetryCount = 100;
+constexpr Duration kReleaseRetryInterval = std::chrono::milliseconds(1);
 constexpr Duration kMaxRejoinDelay = std::chrono::milliseconds(100);
 constexpr Duration kPoolCheckInterval = std::chrono::milliseconds(100);
 
@@ -62,7 +64,23 @@ void NodeCore::leave() {
     member.swap(member_);
   }
   member_changed_.notify_all();
-  if (member) member->leave();
+  if (member) {
+    member->leave();
+    fenced_members_.push_back(std::exchange(member, nullptr));
+  }
+  // Sessions may keep their member for long, but their calls in flight end soon.
+  release_fenced_members();
+  for (int count = 0; count < kMaxReleaseRetryCount && !fenced_members_.empty(); ++count) {
+    runtime_.sleep_for(kReleaseRetryInterval);
+    release_fenced_members();
+  }
+}
+
+void NodeCore::release_fenced_members() {
+  std::erase_if(fenced_members_, [](const std::weak_ptr<Member>& fenced_member) {
+    const std::shared_ptr<Member> member = fenced_member.lock();
+    return !member || member->port.try_release_mappings();
+  });
 }
 
 std::shared_ptr<Member> NodeCore::get_member() {
@@ -213,10 +231,7 @@ Duration NodeCore::run_supervisor() {
     seen_epoch_ = std::max(seen_epoch_, member->membership.get_sections().get_node_epoch());
     fenced_members_.push_back(member);
   }
-  std::erase_if(fenced_members_, [](const std::weak_ptr<Member>& fenced_member) {
-    const std::shared_ptr<Member> member = fenced_member.lock();
-    return !member || member->port.try_release_mappings();
-  });
+  release_fenced_members();
   const Duration idle_delay = is_pool_replaced_ ? kPoolCheckInterval : Worker::kUntilWoken;
   if (get_member()) return idle_delay;
   return join_and_notify() ? idle_delay : get_checked(rejoin_backoff_).get_next_delay();

@@ -36,6 +36,7 @@ class NodeCore : public ProcessLocalState<NodeCore> {
   Result<Attachment> attach(Fabric& fabric, const Layout& layout);
   Result<Attachment> attach_application(Fabric& fabric, const Layout& layout);
   Duration run_supervisor();
+  void release_fenced_members();
 
   const FabricFactory open_pool_;
   const std::function<bool()> is_pool_replaced_;

@@ -39,6 +39,20 @@ void rejoin_with_address_space_limit(const Arguments& arguments) {
   print_result(application.node.open_session(3s));
 }
 
+// Argument: the address space to allow, in bytes. Prints the result of a join.
+void join_with_address_space_limit(const Arguments& arguments) {
+  set_limit(RLIMIT_AS, arguments[0]);
+  print_result(Node::join());
+}
+
+// As above, after a node has left whose session still exists.
+void join_again_with_address_space_limit(const Arguments& arguments) {
+  Application application;
+  application.node.leave();
+  require_condition(!application.session.get(kKey, {}), "a call after leave");
+  join_with_address_space_limit(arguments);
+}
+
 void stay_joined(const Arguments&) {
   const Application application;
   print_line("joined");
@@ -192,6 +206,8 @@ int main(int argument_count, char** words) {
                {{"rejoin_with_address_space_limit", rejoin_with_address_space_limit},
                 {"count_descriptors_of_fenced_sessions", count_descriptors_of_fenced_sessions},
                 {"stay_joined", stay_joined},
+                {"join_with_address_space_limit", join_with_address_space_limit},
+                {"join_again_with_address_space_limit", join_again_with_address_space_limit},
                 {"use_sessions_across_fences", use_sessions_across_fences},
                 {"read_pages_at_thread_limit", read_pages_at_thread_limit},
                 {"join_in_deleted_directory", join_in_deleted_directory},
