@@ -149,6 +149,16 @@ TEST_F(ControlWordTest, TokenCounterWithoutAMajorityIsRefused) {
   expect_reported("token counter");
 }
 
+TEST_P(ReplicaTest, TwoLostReplicasDoNotResetTokenCounter) {
+  const ReplicatedCounter counter =
+      make_token_counter(layout_, get_member(0).locks.hash_name(kKey));
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    if (replica != GetParam()) store_replica(counter, replica, 0);
+  }
+  EXPECT_TRUE(has_error(sessions_[0].acquire_lock(kKey), ErrorCode::corrupt));
+  expect_reported("token counter");
+}
+
 TEST_F(ControlWordTest, ForgedLeaseEndsNoGracePeriod) {
   for (const std::size_t position :
        {offsetof(NodeRecord, lease), offsetof(NodeRecord, lease_replica)}) {

@@ -33,7 +33,9 @@ struct ReplicaValues {
     return values[0] ^ values[1] ^ values[2] ^ get_minimum() ^ get_maximum();
   }
   [[nodiscard]] bool is_consistent() const { return get_maximum() - get_minimum() <= 1; }
+  // Two zeros do not outvote the third replica, since one loss of memory can cover both.
   [[nodiscard]] bool has_majority() const {
+    if (get_median() == 0) return is_consistent();
     return get_median() - get_minimum() <= 1 || get_maximum() - get_median() <= 1;
   }
 
