@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 
 #include "core/fabric/pool_file/pool_file.h"
-#include "core/membership/replicated_counter.h"
+#include "core/membership/memory_loss.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"
@@ -157,6 +157,42 @@ TEST_P(ReplicaTest, TwoLostReplicasDoNotResetTokenCounter) {
   }
   EXPECT_TRUE(has_error(sessions_[0].acquire_lock(kKey), ErrorCode::corrupt));
   expect_reported("token counter");
+}
+
+TEST_F(ControlWordTest, PoolThatLostEveryEpochReplicaWhileUnusedIsRefused) {
+  for (Node& node : nodes_) node.leave();
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica)
+    store_replica({layout_, layout_.epoch}, replica, 0);
+  EXPECT_TRUE(has_error(Node::join({.location = {directory_}}), ErrorCode::corrupt));
+}
+
+// A DAX device has no lineage, so only this check protects it.
+TEST_F(ControlWordTest, LostPortWordsAreDetectedWithoutRecordsOrLineage) {
+  for (Node& node : nodes_) node.leave();
+  const WordExecutor execute = [&](std::span<WordOperation> loads) {
+    for (WordOperation& load : loads) load.result = get_word(load.offset);
+  };
+  const auto zero_range = [&](PoolOffset begin, PoolOffset end) {
+    for (; begin < end; begin = begin + kWordBytes) get_word(begin) = 0;
+  };
+  EXPECT_FALSE(is_port_word_lost(execute, layout_, NodeId{0}));
+  zero_range(PoolOffset{0}, layout_.epoch);
+  zero_range(layout_.recovery_words, layout_.transactions);
+  EXPECT_TRUE(is_port_word_lost(execute, layout_, NodeId{0}));
+  zero_range(layout_.epoch, layout_.lock_grants);
+  EXPECT_TRUE(is_port_word_lost(execute, layout_, NodeId{0}));
+}
+
+TEST_F(ControlWordTest, RecoveryWordShowsAttachCountOfLostRecord) {
+  for (Node& node : nodes_) node.leave();
+  for (int index = 0; index < 2; ++index) join_node(1).leave();
+  const WordExecutor execute = [&](std::span<WordOperation> loads) {
+    for (WordOperation& load : loads) load.result = get_word(load.offset);
+  };
+  get_word(layout_.geometry.get_record_offset(NodeId{1}) + offsetof(NodeRecord, lease_replica)) = 0;
+  EXPECT_EQ(load_minimum_attach_count(execute, layout_, NodeId{1}), 3);
+  get_word(layout_.recovery_words + kWordBytes) = kAllOnes;
+  EXPECT_EQ(load_minimum_attach_count(execute, layout_, NodeId{1}), 0);
 }
 
 TEST_F(ControlWordTest, ForgedLeaseEndsNoGracePeriod) {

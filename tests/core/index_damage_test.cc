@@ -7,6 +7,7 @@
 #include "core/fabric/link.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/index/bucket_check.h"
+#include "core/pool/pool_counters.h"
 #include "core/rack_fixture.h"
 #include "page_cache/page_fixture.h"
 
@@ -21,7 +22,8 @@ class IndexDamageTest : public RackFixture {
                               .index_capacity = index_capacity,
                               .cache_mode = CacheMode::adversarial};
     layout_ = get_or_throw(plan_pool(options, 1, 1, tuning).and_then(Layout::parse));
-    ASSERT_THAT(create_pool_file(directory_ / "pool", layout_.geometry, layout_.get_initial_fill()),
+    ASSERT_THAT(create_pool_file(directory_ / "pool", layout_.geometry, layout_.get_initial_fill(),
+                                 make_initial_tokens(layout_)),
                 IsOk());
     file_ = FileDescriptor(::open((directory_ / "pool").c_str(), O_RDWR | O_CLOEXEC));
   }

@@ -2,6 +2,7 @@
 #include "core/layout/layout.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
+#include "core/pool/pool_counters.h"
 #include "page_cache/page_fixture.h"
 
 namespace rackpool::test {
@@ -101,7 +102,8 @@ class HashSeedEvictionTest : public EvictionTest,
                               .cache_mode = CacheMode::adversarial};
     const Layout layout =
         get_or_throw(plan_pool(options, /*pool_id=*/1, GetParam()).and_then(Layout::parse));
-    ASSERT_THAT(create_pool_file(directory_ / "pool", layout.geometry, layout.get_initial_fill()),
+    ASSERT_THAT(create_pool_file(directory_ / "pool", layout.geometry, layout.get_initial_fill(),
+                                 make_initial_tokens(layout)),
                 IsOk());
     join_nodes();
   }

@@ -153,6 +153,11 @@ TEST_P(FaultBoxTest, LeaseFromDistantFutureIsFenced) {
   const std::filesystem::path other_path = directory_ / "other" / "pool";
   std::filesystem::create_directory(other_path.parent_path());
   get_or_throw(create_pool(other_path, {.pool_bytes = kPoolBytes}));
+  // A pool with an epoch and no used port has lost its port words.
+  get_reader().run_function([](NodeContext& context) {
+    const PoolLocation location{.rack_directory = context.location.rack_directory / "other"};
+    EXPECT_EQ(get_outcome(Node::join({.location = location, .node_id = NodeId{0}})), "ok");
+  });
   const PoolMemory other_memory(other_path);
   const Layout layout =
       get_or_throw(Layout::parse(get_or_throw(PoolFile::open(other_path)).get_geometry()));

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/base/errors.h"
+#include "core/membership/memory_loss.h"
 
 namespace rackpool {
 namespace {
@@ -20,11 +21,19 @@ Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& ru
   TimePoint time;
   const auto make_first_lease = [&]() -> Result<std::uint64_t> {
     RACKPOOL_ASSIGN(inspection_link, fabric.open_inspection_link());
+    const WordExecutor execute = make_executor(*inspection_link);
+    if (is_port_word_lost(execute, layout, node_id)) {
+      return make_error(ErrorCode::corrupt,
+                        concatenate("the pool has lost the port word of node ", to_integer(node_id),
+                                    "; 'rackpool restore' accepts its contents as a new pool"));
+    }
     time = runtime.get_time();
-    const auto epochs =
-        ReplicatedCounter(layout, layout.epoch).load_stable(make_executor(*inspection_link));
+    const auto epochs = ReplicatedCounter(layout, layout.epoch).load_stable(execute);
     if (!epochs) return make_error(ErrorCode::unavailable, "the pool is unreachable");
-    if (!epochs->has_majority()) return make_lost_epoch_error();
+    if (!epochs->has_majority() ||
+        (epochs == ReplicaValues{} && are_all_epoch_replicas_lost(execute, layout))) {
+      return make_lost_epoch_error();
+    }
     return encode_lease(node_id, choose_first_epoch(*epochs));
   };
   RACKPOOL_ASSIGN(link, fabric.attach({.node_id = node_id,

@@ -4,7 +4,7 @@
 #include "core/fabric/pool_file/progress_witness.h"
 #include "core/layout/node_record.h"
 #include "core/locks/grant_canary.h"
-#include "core/membership/replicated_counter.h"
+#include "core/membership/memory_loss.h"
 #include "core/pool/port_repair.h"
 
 namespace rackpool {
@@ -79,7 +79,7 @@ Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
 
 Status raise_tokens_of_stopped_file(const PoolFile& file) {
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
-  RACKPOOL_TRY(repair_port_words(file));
+  RACKPOOL_TRY(repair_port_words(file, layout));
   return raise_fencing_tokens(file, layout);
 }
 
@@ -87,7 +87,11 @@ Status reset_epochs(const PoolFile& file, const Layout& layout) {
   const ReplicatedCounter counter(layout, layout.epoch);
   RACKPOOL_ASSIGN(epochs, load_replicas(file, counter));
   // ReplicatedCounter::invalidate leaves replica 0 as it was.
-  const std::uint64_t epoch = epochs.has_majority() ? epochs.get_median() : epochs.values[0];
+  std::uint64_t epoch = epochs.has_majority() ? epochs.get_median() : epochs.values[0];
+  Status status;
+  if (epoch == 0)
+    epoch = to_integer(load_latest_lease_epoch(make_file_executor(file, status), layout));
+  RACKPOOL_TRY(status);
   RACKPOOL_TRY(store_replicas(file, counter, epoch & kEpochMask / 2));
   return store_replicas(file, {layout, layout.safe_epoch}, 0);
 }

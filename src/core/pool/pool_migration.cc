@@ -22,6 +22,7 @@
 #include "core/index/object_format.h"
 #include "core/pool/index_repair.h"
 #include "core/pool/pool_counters.h"
+#include "core/pool/port_repair.h"
 #include "core/pool/unmarked_pool.h"
 
 namespace rackpool {
@@ -307,6 +308,7 @@ Result<PoolFile> open_migrated_file(const fs::path& path) {
   // Another process's migration makes the file valid shortly before it admits nodes again.
   RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), LOCK_SH));
   RACKPOOL_TRY(file->verify_checksum());
+  RACKPOOL_TRY(verify_lineage(*file));
   RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), LOCK_UN));
   return file;
 }

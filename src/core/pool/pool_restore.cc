@@ -91,7 +91,8 @@ Status restore_pool(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, begin_restore(path));
   RACKPOOL_TRY(file.set_pool_id(get_system_runtime().get_random() | 1));
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
-  RACKPOOL_TRY(repair_port_words(file));
+  RACKPOOL_TRY(repair_port_words(file, layout));
+  RACKPOOL_TRY(repair_lineage(file));
   RACKPOOL_TRY(rebuild_segments(file, layout));
   RACKPOOL_TRY(clear_control_words(file, layout));
   RACKPOOL_TRY(reset_epochs(file, layout));

@@ -1,7 +1,11 @@
 #include "core/pool/port_repair.h"
 
 #include "core/base/errors.h"
+#include "core/base/runtime.h"
 #include "core/fabric/mapped/revocation.h"
+#include "core/fabric/pool_file/progress_witness.h"
+#include "core/layout/node_record.h"
+#include "core/membership/memory_loss.h"
 
 namespace rackpool {
 namespace {
@@ -30,36 +34,108 @@ Result<std::uint64_t> read_attach_count(const PoolFile& file, NodeId node_id) {
   return get_node_id(incarnation) == node_id ? to_integer(incarnation) >> kNodeIdBits : 0;
 }
 
+Result<std::uint64_t> read_word(const PoolFile& file, PoolOffset offset) {
+  std::uint64_t word = 0;
+  RACKPOOL_TRY(file.read_words(offset, {&word, 1}));
+  return word;
+}
+
+// The first writer chooses the lineage before it changes any other word, so that is read last.
+Result<bool> is_lineage_lost(const PoolFile& file, const Layout& layout) {
+  Status status;
+  const WordExecutor execute = make_file_executor(file, status);
+  bool is_used = ReplicatedCounter(layout, layout.epoch).load_stable(execute) != ReplicaValues{} ||
+                 are_all_port_words_lost(execute, layout);
+  RACKPOOL_TRY(status);
+  // A pool that was converted from format 2 can have thread tables and no lineage.
+  for (std::uint32_t id = 0; id < layout.geometry.port_count && !is_used; ++id) {
+    RACKPOOL_ASSIGN(attach_count, read_attach_count(file, NodeId{id}));
+    RACKPOOL_ASSIGN(word, read_word(file, Geometry::get_port_offset(NodeId{id})));
+    is_used = attach_count != 0 && word == 0;
+  }
+  RACKPOOL_ASSIGN(lineage, read_word(file, PoolProgress::get_offset(layout.geometry)));
+  return is_used && lineage == 0;
+}
+
 }  // namespace
+
+WordExecutor make_file_executor(const PoolFile& file, Status& status) {
+  return [&file, &status](std::span<WordOperation> loads) {
+    for (WordOperation& load : loads) {
+      if (status) status = file.read_words(load.offset, {&load.result, 1});
+      if (!status) load.result = kAllOnes;
+    }
+  };
+}
 
 std::vector<std::string> find_port_damage(Port& port, const Layout& layout) {
   std::vector<std::uint64_t> words(layout.geometry.port_count * kWordsPerLine);
   port.load_words(PoolOffset{0}, words);
+  const WordExecutor execute = make_executor(port);
+  if (are_all_port_words_lost(execute, layout))
+    return {"the pool has lost its port words; 'rackpool restore' replaces them"};
   std::vector<std::string> problems;
   for (std::uint32_t id = 0; id < layout.geometry.port_count; ++id) {
-    if (is_valid_port_word(NodeId{id}, words[id * kWordsPerLine])) continue;
+    const std::uint64_t word = words[id * kWordsPerLine];
+    const bool is_lost = word == 0 && load_minimum_attach_count(execute, layout, NodeId{id}) != 0 &&
+                         port.load_word(Geometry::get_port_offset(NodeId{id})) == 0;
+    if (!is_lost && is_valid_port_word(NodeId{id}, word)) continue;
     problems.push_back(concatenate("the port word of node ", id, " is damaged; 'rackpool down ",
                                    "--keep-pool' and 'rackpool up' repair it"));
   }
   return problems;
 }
 
-Status repair_port_words(const PoolFile& file) {
-  const Geometry& geometry = file.get_geometry();
+Status repair_port_words(const PoolFile& file, const Layout& layout) {
+  const Geometry& geometry = layout.geometry;
   std::vector<std::uint64_t> words(geometry.port_count * kWordsPerLine);
   RACKPOOL_TRY(file.read_words(PoolOffset{0}, words));
+  Status status;
+  const WordExecutor execute = make_file_executor(file, status);
+  RACKPOOL_ASSIGN(is_every_zero_lost, is_lineage_lost(file, layout));
+  is_every_zero_lost = is_every_zero_lost || are_all_port_words_lost(execute, layout);
+  const std::vector<std::uint64_t> previous_words = words;
   for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
-    const std::uint64_t word = words[id * kWordsPerLine];
+    std::uint64_t& word = words[id * kWordsPerLine];
     if (word != 0 && is_valid_port_word(NodeId{id}, word)) continue;
-    RACKPOOL_ASSIGN(attach_count, read_attach_count(file, NodeId{id}));
-    if (word == 0 && attach_count == 0) continue;
+    RACKPOOL_ASSIGN(mapped_count, read_attach_count(file, NodeId{id}));
+    const std::uint64_t attach_count =
+        std::max(mapped_count, load_minimum_attach_count(execute, layout, NodeId{id}));
+    RACKPOOL_TRY(status);
+    if (word == 0 && attach_count == 0 && !is_every_zero_lost) continue;
     const std::uint64_t count =
         std::min(attach_count + kSkippedAttachCount, kIncarnationMask >> kNodeIdBits);
-    const std::uint64_t repaired_word =
-        PortWord{Incarnation{count << kNodeIdBits | id}, PortState::revoked}.encode();
-    RACKPOOL_TRY(file.write_words(Geometry::get_port_offset(NodeId{id}), {&repaired_word, 1}));
+    const std::uint64_t incarnation = count << kNodeIdBits | id;
+    word = PortWord{Incarnation{incarnation}, PortState::revoked}.encode();
+    // Otherwise the status of a node that has never joined would be `fenced`.
+    if (attach_count == 0) {
+      RACKPOOL_TRY(file.write_words(
+          geometry.get_record_offset(NodeId{id}) + offsetof(NodeRecord, departed_incarnation),
+          {&incarnation, 1}));
+    }
   }
-  return {};
+  return words == previous_words ? status : file.write_words(PoolOffset{0}, words);
+}
+
+Status verify_lineage(const PoolFile& file) {
+  // A DAX device has no lineage.
+  if (std::error_code error; is_character_file(file.get_path(), error)) return {};
+  RACKPOOL_ASSIGN(lineage, read_word(file, PoolProgress::get_offset(file.get_geometry())));
+  if (lineage != 0) return {};
+  // Each join reports invalid settings.
+  const Result<Layout> layout = Layout::parse(file.get_geometry());
+  if (!layout) return {};
+  RACKPOOL_ASSIGN(is_lost, is_lineage_lost(file, *layout));
+  if (!is_lost) return {};
+  return make_restorable_error(file.get_path(), "has lost the memory of its port words");
+}
+
+Status repair_lineage(const PoolFile& file) {
+  const PoolOffset offset = PoolProgress::get_offset(file.get_geometry());
+  RACKPOOL_ASSIGN(lineage, read_word(file, offset));
+  if (lineage != 0) return {};
+  lineage = get_system_runtime().get_random() | 1;
+  return file.write_words(offset, {&lineage, 1});
 }
 
 }  // namespace rackpool

@@ -1,4 +1,5 @@
-// Finds and repairs the port words that a stray store of version 0.2.0 or older has overwritten.
+// Finds and repairs the port words that a stray store of version 0.2.0 or older has overwritten,
+// or whose memory was lost.
 #pragma once
 
 #include <string>
@@ -6,15 +7,27 @@
 
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/port.h"
-#include "core/layout/layout.h"
+#include "core/membership/replicated_counter.h"
 
 namespace rackpool {
 
-// Describes each word that no attach or revocation could have written.
+// Describes each word that no attach or revocation could have written, and each lost one.
 [[nodiscard]] std::vector<std::string> find_port_damage(Port& port, const Layout& layout);
 
 // Replaces each such word, and each zero of a port that has been used, with a revoked incarnation
 // that exceeds all earlier ones. No node or pool process uses `file`.
-[[nodiscard]] Status repair_port_words(const PoolFile& file);
+[[nodiscard]] Status repair_port_words(const PoolFile& file, const Layout& layout);
+
+// Fails with `corrupt` if `file` has been used and has lost its lineage, which follows the last
+// port word. Nothing may then show which ports were used, so `repair_port_words` replaces every
+// zero.
+[[nodiscard]] Status verify_lineage(const PoolFile& file);
+
+// Gives `file` a lineage if it has none. No node or pool process uses `file`.
+[[nodiscard]] Status repair_lineage(const PoolFile& file);
+
+// Returns an executor of loads from `file`. After a read error it sets `status`, and loads
+// all-ones.
+[[nodiscard]] WordExecutor make_file_executor(const PoolFile& file, Status& status);
 
 }  // namespace rackpool

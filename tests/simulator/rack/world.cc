@@ -58,6 +58,8 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
     device.get_word(get_last_word_of_line(layout.lock_grants + bucket * kLineBytes))
         .store(kValidCanary);
   }
+  // As in a new pool, the first token counter is not zero.
+  add_to_counter(layout.lock_tokens, 2);
   // The state of a pool that has been in use for a long time.
   add_to_counter(layout.epoch, configuration.initial_epoch);
   add_to_counter(layout.safe_epoch, configuration.initial_epoch);
@@ -66,6 +68,11 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
     const Incarnation incarnation{configuration.initial_attach_count * kMaxNodeCount + id};
     device.get_word(Geometry::get_port_offset(NodeId{id}))
         .store(PortWord{incarnation, PortState::revoked}.encode());
+  }
+  // Only a node advances the epoch, so a pool with no used port would have lost its port words.
+  if (configuration.initial_epoch != 0 && configuration.initial_attach_count == 0) {
+    device.get_word(Geometry::get_port_offset(NodeId{0}))
+        .store(PortWord{Incarnation{kMaxNodeCount}, PortState::revoked}.encode());
   }
 }
 
