@@ -6,7 +6,7 @@
 
 **Cause.** A thread opens an additional connection itself, and that had the deadline of a required one, which a working lease extends by 10 s.
 
-**Fix.** An optional connection gets 250 ms plus eight round trips of the lease. A background thread was the alternative, but on a slow link the first threads would then share one connection inside their read sections.
+**Fix.** The TLS handshake of an optional connection gets 250 ms plus eight round trips of the lease. The first version applied that to the `open` request too. The pool process detaches an incarnation when one of its connections closes, so a test of the fixes saw 7 of 10 applications with 128 threads fenced on a busy machine, and `TcpConnectionLimitTest` failed in 7 of 8 runs. A background thread was the alternative, but on a slow link the first threads would then share one connection inside their read sections.
 
 **Test.** `test_call_does_not_wait_for_an_optional_connection`.
 

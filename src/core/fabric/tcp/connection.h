@@ -29,7 +29,9 @@ class Connection {
 
   // Calls that would block beyond `deadline` fail. `extension` may postpone it by up to 10 s.
   void set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension = nullptr);
-  // Connects and authenticates if necessary, and sends `request`. Fails with `unavailable` if the
+  // Connects and authenticates. The pool process does not yet associate it with an incarnation.
+  [[nodiscard]] Status connect();
+  // Calls `connect` if necessary, and sends `request`. Fails with `unavailable` if the
   // pool process cannot be reached, and with `access_denied` if either side rejects the other's
   // certificate.
   [[nodiscard]] Result<OpenResponse> open(const OpenRequest& request);
@@ -55,7 +57,6 @@ class Connection {
  private:
   struct Transport;
 
-  [[nodiscard]] Status connect();
   [[nodiscard]] tl::unexpected<Error> describe_failure() const;
 
   std::shared_ptr<Dialer> dialer_;

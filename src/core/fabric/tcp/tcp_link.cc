@@ -18,7 +18,7 @@ constexpr std::size_t kMaxConnectionCount = 256;
 constexpr std::size_t kMinSparseReadBytes = 32768;
 constexpr std::size_t kMaxEagerConnectionCount = 8;
 constexpr Duration kConnectionRetryInterval = 1s;
-// An optional connection gets this long to open, plus that many of the lease's round trips.
+// An optional connection gets this long for its handshake, plus that many lease round trips.
 constexpr Duration kOptionalConnectionTimeout = 250ms;
 constexpr int kOptionalConnectionRoundTrips = 8;
 
@@ -109,16 +109,16 @@ Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& l
   const bool is_optional =
       lease_connection_ != nullptr && connections_.size() > kMinConnectionCount;
   lock.unlock();
-  if (is_optional) {
+  try {
     // The caller can share another connection, and may have a deadline, as a rollback does.
     connection.set_deadline(get_system_runtime().get_time() + kOptionalConnectionTimeout +
                             kOptionalConnectionRoundTrips * latest_round_trip_.load());
-  } else {
-    // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.
-    connection.set_deadline(compute_deadline(), &silence_deadline_);
-  }
-  try {
-    if (connection.open(join_request_)) return &connection;
+    if (!is_optional || connection.connect()) {
+      // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.
+      // Closing a connection after its request would detach the incarnation.
+      connection.set_deadline(compute_deadline(), &silence_deadline_);
+      if (connection.open(join_request_)) return &connection;
+    }
   } catch (...) {
     // Other round trips would wait for this connection forever.
     detach();
