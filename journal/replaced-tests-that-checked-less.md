@@ -15,3 +15,7 @@
 | `StrayPointerTest` on `file` | A store that reaches an open segment | Every store must fault |
 
 **Cost.** About 6 s of test time.
+
+`test_runs_image_of_127_layers_with_repeats[False]` failed once at a load of 70, and its message was lost. 45 reruns passed. containerd
+can report a container's exit before it has written the last line of its log, so `run_container` now waits until the log is closed.
+That this was the cause is a guess: 400 runs that aimed at it did not show it.

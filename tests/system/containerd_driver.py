@@ -6,6 +6,7 @@ import re
 import subprocess
 import time
 import uuid
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -224,10 +225,21 @@ class Containerd:
         ).status).state != CONTAINER_EXITED:
             assert time.monotonic() < deadline, f"container {container_id} did not exit"
             time.sleep(0.002)
+        # containerd writes the log in the background, and closes it after the last line.
+        while self.has_open_file(log_path):
+            assert time.monotonic() < deadline, f"containerd did not close {log_path}"
+            time.sleep(0.002)
         # Each line is "TIME STREAM TAG TEXT".
         output = "".join(line.split(" ", 3)[3] for line in log_path.read_text().splitlines(True))
         assert status.exit_code == 0, (status.exit_code, output)
         return output
+
+    def has_open_file(self, path: Path) -> bool:
+        for link in Path(f"/proc/{self.process.pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                if link.readlink().name == path.name:
+                    return True
+        return False
 
     def has_exited(self, container_id: str) -> bool:
         reply = self.runtime.call_method("ContainerStatus", "Id", "ContainerStatusResponse",
