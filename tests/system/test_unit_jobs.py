@@ -86,3 +86,22 @@ def test_fault_restart_starts_the_process_in_its_unit(make_rack, create_unit, co
     assert second_process.poll() is None
     rack.run_command("down", reap_timeout=0)
     rack.assert_removed()
+
+
+def test_commands_for_a_former_node_id_enqueue_no_unit_job(make_rack, create_unit):
+    rack = make_rack(2, "32MiB")
+    unit = create_unit(rack, "node")
+    for node in (0, 1):
+        rack.run_command("leave", node=node)
+    for node in (0, 1):
+        process = unit.start_process(node=node)
+        wait_until(lambda: rack.run_command("put", "key", node=node, check=False).returncode == 0)
+        if node == 0:
+            process.terminate()
+            process.wait(timeout=30)
+    rack.run_command("leave", node=0)
+    assert unit.list_jobs() == []
+    rack.inject_fault("restart", 0)
+    assert unit.list_jobs() == []
+    rack.run_command("leave", node=1)
+    assert unit.list_jobs() == ["stop"]

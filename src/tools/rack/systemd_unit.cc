@@ -9,9 +9,26 @@
 #include "services/support/process.h"
 
 namespace rackpool::rack {
+namespace {
+
+// A unit runs one process, so its record under a former `node.id` is stale.
+void remove_stale_unit_records(const daemon::ProcessLayout& layout, const char* unit_name) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(layout.directory.parent_path(), error), end;
+       entry != end; entry.increment(error)) {
+    const daemon::ProcessLayout sibling{entry->path()};
+    if (sibling.directory.filename() != layout.directory.filename() &&
+        std::filesystem::read_symlink(sibling.get_unit_link(), error) == unit_name) {
+      remove_unit_record(sibling);
+    }
+  }
+}
+
+}  // namespace
 
 void record_unit(const daemon::ProcessLayout& layout) {
   const char* name = std::getenv("RACKPOOL_UNIT");
+  if (name != nullptr) remove_stale_unit_records(layout, name);
   std::error_code error;
   if (name != nullptr && std::filesystem::read_symlink(layout.get_unit_link(), error) == name)
     return;
