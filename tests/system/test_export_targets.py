@@ -120,3 +120,15 @@ def test_export_on_a_block_device_imports_from_a_pipe(rack):
     assert rack.get_value("key") == b"saved"
     for contents in (export.ljust(MIB + 1, b"\0"), (2 * export).ljust(MIB, b"\0")):
         rack.expect_error(EXIT_CORRUPT, "more bytes follow", "import", "-", input=contents)
+
+
+@pytest.mark.parametrize("is_standard_input", [False, True])
+def test_export_on_a_block_device_imports_from_an_image_file(rack, tmp_path, is_standard_input):
+    rack.put_value("key", b"saved")
+    image_path = tmp_path / "device.img"
+    image_path.write_bytes(rack.run_command("export", "-").stdout.ljust(MIB, b"\0"))
+    rack.run_command("erase", "key")
+    with image_path.open("rb") as image_file:
+        subprocess.run(rack.build_command("import", "-" if is_standard_input else image_path),
+                       stdin=image_file, check=True)
+    assert rack.get_value("key") == b"saved"

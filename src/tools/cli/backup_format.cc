@@ -35,17 +35,18 @@ std::uint64_t compute_checksum(std::string_view payload, std::uint64_t previous_
 
 // The rest of a block device's capacity may follow an export, also in a pipe or a copy, which then
 // ends with a whole sector. A second export may not, since its values would be ignored.
-bool has_valid_remainder(std::FILE* file, std::uint64_t export_bytes) {
+// Advances `offset`, the position in `file`, by the bytes that it reads.
+bool has_valid_remainder(std::FILE* file, std::uint64_t& offset) {
   constexpr std::uint64_t kSectorBytes = 512;
   if (struct stat status{}; ::fstat(::fileno(file), &status) == 0 && S_ISBLK(status.st_mode))
     return true;
   std::string buffer(kBackupBlockBytes, 0);
-  std::uint64_t remainder_bytes = 0;
+  const std::uint64_t export_bytes = offset;
   while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), file)) {
-    if (remainder_bytes == 0 && buffer.starts_with(kMagic)) return false;
-    remainder_bytes += size;
+    if (std::exchange(offset, offset + size) == export_bytes && buffer.starts_with(kMagic))
+      return false;
   }
-  return remainder_bytes == 0 || (export_bytes + remainder_bytes) % kSectorBytes == 0;
+  return offset == export_bytes || offset % kSectorBytes == 0;
 }
 
 }  // namespace
