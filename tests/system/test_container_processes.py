@@ -1,8 +1,10 @@
 """`rackpool run` whose own processes are suspended or killed."""
 
+import fcntl
 import os
 import shutil
 import signal
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -73,3 +75,22 @@ def test_signal_before_the_exit_of_runc_is_not_lost(make_rack, registry, tmp_pat
                               volume=f"{tmp_path}:/volume", check=False)
     assert result.returncode == exit_code, result.stderr
     assert (tmp_path / "ready").exists() == (subcommand != "create")
+
+
+@pytest.mark.parametrize("flags", [[], ["-t"]])
+def test_signal_during_a_blocked_execve_ends_the_container(make_rack, registry, tmp_path, flags):
+    rack, image = make_rack(1, "64MiB"), push_shell_image(registry)
+    program_path = tmp_path / "program"
+    program_path.write_text("#!/bin/sh\n")
+    program_path.chmod(0o755)
+    with program_path.open() as program:
+        # The lease blocks `execve`. The default action of its notification, SIGURG, is to ignore.
+        fcntl.fcntl(program, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(program, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with rack.spawn_command("run", *flags, image, "--", "/volume/program",
+                                volume=f"{tmp_path}:/volume") as process:
+            wait_until(lambda: fcntl.fcntl(program, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+            # The signal is to follow the exit of the last runc command.
+            time.sleep(1)
+            process.terminate()
+            assert process.wait(timeout=30) == 128 + signal.SIGTERM

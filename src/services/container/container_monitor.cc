@@ -36,12 +36,19 @@ bool is_fatal(int number) {
          !is_signal_ignored(number);
 }
 
+// Whether process `pid` has yet to execute its command. runc may exit before that `execve` does.
+bool is_runc_init(pid_t pid) {
+  std::string name;
+  std::getline(std::ifstream(concatenate("/proc/", pid, "/comm")), name);
+  return name.starts_with("runc:[");
+}
+
 // Whether process `pid` has executed its command, and catches, blocks or ignores signal `number`.
 // Process 1 of a namespace discards a signal that has the default action.
 bool has_signal_disposition(pid_t pid, int number) {
+  if (is_runc_init(pid)) return false;
   std::ifstream status(concatenate("/proc/", pid, "/status"));
   for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("Name:\trunc:[")) return false;
     const std::string name = line.substr(0, line.find('\t'));
     if (name != "SigBlk:" && name != "SigIgn:" && name != "SigCgt:") continue;
     if ((std::strtoull(&line[name.size()], nullptr, 16) >> (number - 1) & 1) != 0) return true;
@@ -90,6 +97,8 @@ class ContainerMonitor {
           // `read_signals` may have consumed the container's SIGCHLD.
           RACKPOOL_TRY(reap_children());
         }
+        if (const std::optional<int> number = find_signal_before_execve())
+          return kSignalExitCodeBase + *number;
         forward_signals();
       }
       if (exit_code_) streams_.close_terminal_slave();
@@ -149,6 +158,15 @@ class ContainerMonitor {
     if (container_pid_ != 0) exit_code_ = try_reap(container_pid_);
     if (exit_code_) container_pid_ = 0;
     return {};
+  }
+
+  // Returns a pending fatal signal that runc's init process would turn into exit code 2.
+  [[nodiscard]] std::optional<int> find_signal_before_execve() const {
+    for (const signalfd_siginfo& signal : pending_signals_) {
+      const int number = static_cast<int>(signal.ssi_signo);
+      if (container_pid_ != 0 && is_fatal(number) && is_runc_init(container_pid_)) return number;
+    }
+    return std::nullopt;
   }
 
   // The container's first process leads a session, so no signal of this job's terminal reaches it.
