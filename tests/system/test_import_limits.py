@@ -79,3 +79,17 @@ def test_a_pipe_imports_whole_without_temporary_space(make_rack, limit):
                    input=backup, check=True)
     assert (target.run_command("tenants", "--json").stdout
             == source.run_command("tenants", "--json").stdout)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="The import does not plan the segments of values of 5 to 10 kB.")
+def test_a_backup_of_a_small_full_pool_imports_whole(make_rack, tmp_path):
+    exit_codes = []
+    for pool_size, size_step in itertools.product(["32MiB", "36MiB"], [1, 7]):
+        source = make_rack(nodes=1, pool_size=pool_size)
+        fill_pool(source, [b"a", b"b"], list(range(5000, 10_000, size_step)))
+        source.run_command("export", "--all-tenants", tmp_path / "backup")
+        target = make_rack(nodes=1, pool_size=pool_size)
+        result = target.run_command("import", "--all-tenants", tmp_path / "backup", check=False)
+        exit_codes.append(result.returncode)
+    assert not any(exit_codes)
