@@ -19,5 +19,14 @@ random sizes all imported whole, half of them from a pipe; 2 of them did not bef
 (five cores, one run each). Planning took up to 5.7 s with 1,000 distinct sizes, and under 0.1 s with 30. A planned value that the pool already holds keeps its
 version. A pipe saves nothing until it ends or its copy reaches the pool's size or half of the free space in `$TMPDIR`.
 
+Many distinct sizes cost more, because each size class reads and verifies every backup block that holds one of its values. A model-run test
+of the core's fixes measured these imports into 512 MiB:
+
+| Values | Before | After |
+|---|---|---|
+| 10,000 of 17 to 64 kB, 2 MiB segments, `file` (one run) | 0.45 s | 1.71 s |
+| The same on `tcp` (one run) | 0.72 s | 2.62 s |
+| 30,000 of 2 to 30 kB, 256 KiB segments (two runs) | 0.47 s, 0.34 s | 5.30 s, 5.28 s |
+
 **Still open.** What exceeds that copy is imported without a plan. A plan can have one segment more than the source, which a pool of fewer
 than 20 segments cannot take from its reserve.
