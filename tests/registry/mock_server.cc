@@ -88,7 +88,11 @@ void MockServer::serve_connection(int socket) {
     const MockResponse response = handler_(*request);
     lock.unlock();
     const std::string text = format_response(response, request->method != "HEAD");
-    ::send(socket, text.data(), text.size(), MSG_NOSIGNAL);
+    const std::size_t chunk_bytes = response.chunk_delay.count() == 0 ? text.size() : 4096;
+    for (std::size_t offset = 0; offset < text.size(); offset += chunk_bytes) {
+      ::send(socket, &text[offset], std::min(chunk_bytes, text.size() - offset), MSG_NOSIGNAL);
+      std::this_thread::sleep_for(response.chunk_delay);
+    }
     if (response.stalls) return;
     if (response.sent_byte_count < response.body.size() || !response.has_content_length) break;
   }

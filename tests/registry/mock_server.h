@@ -1,6 +1,7 @@
 // An HTTP server on loopback whose responses, faulty ones included, a test chooses.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -35,6 +36,8 @@ struct MockResponse {
   bool stalls = false;
   // If false, the body ends where the connection does.
   bool has_content_length = true;
+  // If not zero, the server waits this long after each 4 KiB.
+  std::chrono::milliseconds chunk_delay{};
 };
 
 class MockServer {

@@ -263,6 +263,30 @@ TEST_F(TransferTest, ResumesAtStallingMirrorIfRegistryLacksTheBlob) {
   EXPECT_EQ(server.list_requests().size(), 1);
 }
 
+TEST_F(TransferTest, ResumesAtMirrorAfterLongTransferIsInterrupted) {
+  MockServer mirror([&](const MockRequest& request) {
+    if (request.headers.contains("range")) return serve_blob(request, blob_);
+    return MockResponse{.body = blob_, .sent_byte_count = 250'000, .chunk_delay = 50ms};
+  });
+  MockServer server(get_blob_handler());
+  options_.hosts[server.get_host()].mirrors = {mirror.get_host()};
+  EXPECT_THAT(read_blob(server.get_host()), IsOk());
+  EXPECT_THAT(read_range(server.get_host(), {1, 1}), IsOk());
+  EXPECT_TRUE(server.list_requests().empty());
+}
+
+TEST_F(TransferTest, ResumesAtStalledMirrorBeforeRetryingRegistry) {
+  options_.stall_timeout = 3s;
+  MockServer mirror([&](const MockRequest& request) {
+    return request.headers.contains("range") ? serve_blob(request, blob_)
+                                             : serve_blob_prefix(request, blob_);
+  });
+  MockServer server([](const MockRequest&) { return MockResponse{503}; });
+  options_.hosts[server.get_host()].mirrors = {mirror.get_host()};
+  EXPECT_THAT(read_blob(server.get_host()), IsOk());
+  EXPECT_EQ(server.list_requests().size(), 1);
+}
+
 TEST_F(TransferTest, UnreadableCaFileOfAMirrorOutranksTheRegistrysRefusal) {
   MockServer mirror(get_blob_handler());
   std::atomic<int> status;

@@ -57,10 +57,14 @@ const BlobSink kDiscardingSink = [](Bytes) { return Status{}; };
 struct Client::State {
   explicit State(ClientOptions client_options) : options(std::move(client_options)) {}
 
-  // Whether an attempt that began at `start_time` and has just failed was a long wait.
+  bool is_stall(Duration idle_duration) const {
+    return idle_duration >= std::min(options.connect_timeout, options.stall_timeout) / 4;
+  }
+
+  // Whether an attempt that began at `start_time` and has just failed without progress was a long
+  // wait.
   bool has_stalled(TimePoint start_time) const {
-    return std::chrono::steady_clock::now() - start_time >=
-           std::min(options.connect_timeout, options.stall_timeout) / 4;
+    return is_stall(std::chrono::steady_clock::now() - start_time);
   }
 
   // With `prefers_head`, GET follows only if the cache lacks the document or HEAD is refused.
@@ -95,14 +99,16 @@ struct Client::State {
       // The methods alternate, because a server may fail only for one of them.
       Attempt<void> result =
           attempt_methods(endpoint, request, attempt_count % 2 == 1, max_attempt_count > 1);
-      stalled_endpoints.record_attempt(
-          endpoint, !result && is_outage(result.error()) && has_stalled(start_time));
       const bool has_progressed = request.download.get_delivered_bytes() > delivered_bytes;
+      const bool is_stalled =
+          !result &&
+          (has_progressed ? is_stall(result.error().max_idle_duration) : has_stalled(start_time));
+      stalled_endpoints.record_attempt(endpoint, is_stalled && is_outage(result.error()));
       // The sink's failure leaves the delivered bytes unchanged.
       if (request.selection && (has_progressed || (!result && result.error().scope == Scope::call)))
         request.selection->supplier_indexes.insert(endpoint.index);
       if (result || result.error().scope != Scope::attempt) return result;
-      if (has_alternative && has_progressed && has_stalled(start_time)) {
+      if (has_alternative && has_progressed && is_stalled) {
         result.error().is_deferred = true;
         return result;
       }
@@ -145,10 +151,12 @@ struct Client::State {
     }
     Error last_error{};
     EndpointFailures failures;
+    const auto is_deferred = [](const auto& entry) { return entry.second.is_deferred; };
     for (const Endpoint& endpoint : endpoints) {
-      // The next endpoint is a faster retry than a delay at a mirror.
+      // The next endpoint is a faster retry than a delay at a mirror, and so is a deferred one.
       const bool is_last = &endpoint == &endpoints.back();
-      const bool has_retries = !endpoint.is_mirror || is_last;
+      const bool is_primary = !endpoint.is_mirror || is_last;
+      const bool has_retries = is_primary && std::ranges::none_of(failures, is_deferred);
       auto result = fetch_with_retries(endpoint, request,
                                        has_retries ? options.max_attempt_count : 1, !is_last);
       if (result) return {};
@@ -161,10 +169,12 @@ struct Client::State {
       } else {
         last_error = add_context(context, error);
       }
-      if (result.error().is_deferred ||
-          (!has_retries && is_inconclusive(result.error()) && !request.is_probe))
+      const bool is_pending =
+          is_primary ? result.error().scope == Scope::attempt : is_inconclusive(result.error());
+      if (result.error().is_deferred || (!has_retries && is_pending && !request.is_probe))
         failures.emplace_back(&endpoint, result.error());
     }
+    std::ranges::stable_partition(failures, is_deferred);
     return retry_endpoints(request, std::move(failures), std::move(last_error));
   }
 

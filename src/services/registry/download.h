@@ -23,6 +23,8 @@ struct Failure {
   long status = 0;
   // The attempt delivered bytes and then stalled, and other endpoints precede its resumption.
   bool is_deferred = false;
+  // The attempt's longest wait for bytes of the response, if it has reached the resource's server.
+  Duration max_idle_duration{};
 };
 
 template <typename T>

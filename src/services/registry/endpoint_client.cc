@@ -310,14 +310,18 @@ Attempt<EndpointClient::Reply> EndpointClient::follow_redirects(HttpRequest requ
 Attempt<void> EndpointClient::check_reply(const Reply& reply, Download& download) {
   if (download.is_complete()) return {};
   if (reply.outcome.failure != TransportFailure::none) {
-    return tl::unexpected(classify_transport_failure(reply.outcome, reply.origin));
+    Failure failure = classify_transport_failure(reply.outcome, reply.origin);
+    failure.max_idle_duration = reply.outcome.max_idle_duration;
+    return tl::unexpected(std::move(failure));
   }
   if (!reply.outcome.response.is_success()) {
     Failure failure = classify_status(reply.outcome.response, reply.origin);
     failure.status = reply.outcome.response.status;
     return tl::unexpected(std::move(failure));
   }
-  return download.finish_attempt();
+  Attempt<void> result = download.finish_attempt();
+  if (!result) result.error().max_idle_duration = reply.outcome.max_idle_duration;
+  return result;
 }
 
 bool EndpointClient::has_redirected(const std::string& registry, const std::string& host,

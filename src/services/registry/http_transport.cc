@@ -30,6 +30,7 @@ struct Exchange {
   Duration stall_timeout;
   bool uses_proxy;
   Clock::time_point progress_time = Clock::now();
+  Duration max_idle_duration{};
   std::size_t bytes_since_progress = 0;
   std::size_t header_bytes = 0;
   bool has_begun = false;
@@ -80,8 +81,13 @@ bool deliver_body(Exchange& exchange, std::string_view body) {
   return exchange.response.error_body.size() <= kMaxErrorBodyBytes;
 }
 
+Duration get_max_idle_duration(const Exchange& exchange) {
+  return std::max<Duration>(exchange.max_idle_duration, Clock::now() - exchange.progress_time);
+}
+
 std::size_t handle_body(char* data, std::size_t, std::size_t size, void* context) {
   auto& exchange = *static_cast<Exchange*>(context);
+  exchange.max_idle_duration = get_max_idle_duration(exchange);
   exchange.is_ended_by_receiver = !deliver_body(exchange, {data, size});
   // Read after the delivery, so that time in a blocked reader is not taken for a stall.
   exchange.bytes_since_progress += size;
@@ -282,6 +288,7 @@ HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const Tls
       build_outcome(exchange, code, message[0] != 0 ? message.data() : curl_easy_strerror(code));
   outcome.peer_scope = get_peer_scope(exchange);
   outcome.uses_proxy = exchange.uses_proxy;
+  outcome.max_idle_duration = get_max_idle_duration(exchange);
   curl_easy_reset(handle.get());
   if (code == CURLE_OK) release_handle(std::move(key), std::move(handle));
   // A firewall or a load balancer that has dropped this connection has dropped the idle ones too.

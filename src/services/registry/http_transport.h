@@ -88,6 +88,8 @@ struct HttpOutcome {
   // Of the server's address.
   AddressScope peer_scope = AddressScope::global;
   bool uses_proxy = false;
+  // The longest interval without progress, as `stall_timeout` defines it.
+  Duration max_idle_duration{};
 };
 
 // Thread-safe.
