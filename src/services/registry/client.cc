@@ -35,9 +35,13 @@ bool is_outage(const Failure& failure) {
   return failure.scope == Scope::attempt && failure.error.code == ErrorCode::io_error;
 }
 
-// Whether the endpoint may have the resource despite `failure`, as after a certificate error.
-bool is_inconclusive(const Failure& failure) {
-  return failure.scope == Scope::attempt || failure.error.code == ErrorCode::io_error;
+// Whether `failure` outranks the registry's answer, because the endpoint may have the resource. A
+// permanent error, such as status 400, does so only for a blob whose caller does not retry it.
+bool is_inconclusive(const Failure& failure, const RepositoryRequest& request) {
+  if (failure.scope == Scope::attempt) return true;
+  return failure.error.code == ErrorCode::io_error &&
+         (failure.is_setup_error ||
+          (request.retries_mirrors && request.resource.starts_with("blobs/")));
 }
 
 // A manifest or a configuration, and the digest that it was verified against.
@@ -129,9 +133,8 @@ struct Client::State {
   }
 
   // Reports the errors of the registry and of `request.urls`, with the first code other than
-  // `not_found`, or else the last mirror's error. An `io_error` of any endpoint takes precedence,
-  // because that endpoint may be the only one with the resource. `context` precedes all but the
-  // sink's errors.
+  // `not_found`, or else the last mirror's error. An inconclusive `io_error` of any endpoint takes
+  // precedence. `context` precedes all but the sink's errors.
   Status fetch_from_endpoints(const RepositoryRequest& request, const std::string& context) {
     RACKPOOL_ASSIGN(endpoints, list_endpoints(options, request.repository.registry, request.urls));
     if (request.selection) {
@@ -163,14 +166,15 @@ struct Client::State {
       if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
       const Error& error = result.error().error;
       if (endpoint.descriptor_url) {
-        if (last_error.code == ErrorCode::not_found || error.code == ErrorCode::io_error)
+        if (last_error.code == ErrorCode::not_found ||
+            (error.code == ErrorCode::io_error && is_inconclusive(result.error(), request)))
           last_error.code = error.code;
         last_error.message += "; " + error.describe();
       } else {
         last_error = add_context(context, error);
       }
-      const bool is_pending =
-          is_primary ? result.error().scope == Scope::attempt : is_inconclusive(result.error());
+      const bool is_pending = is_primary ? result.error().scope == Scope::attempt
+                                         : is_inconclusive(result.error(), request);
       if (result.error().is_deferred || (!has_retries && is_pending && !request.is_probe))
         failures.emplace_back(&endpoint, result.error());
     }

@@ -25,6 +25,9 @@ struct Failure {
   bool is_deferred = false;
   // The attempt's longest wait for bytes of the response, if it has reached the resource's server.
   Duration max_idle_duration{};
+  // A certificate, a TLS file or a token server's response is invalid, which says nothing about the
+  // resource.
+  bool is_setup_error = false;
 };
 
 template <typename T>

@@ -20,6 +20,12 @@ Attempt<T> to_attempt(Result<T> result) {
   return std::move(result).map_error([](Error error) { return Failure{std::move(error)}; });
 }
 
+template <typename T>
+Attempt<T> to_setup_attempt(Result<T> result) {
+  return std::move(result).map_error(
+      [](Error error) { return Failure{.error = std::move(error), .is_setup_error = true}; });
+}
+
 bool is_redirect(long status) {
   return status == 301 || status == 302 || status == 303 || status == 307 || status == 308;
 }
@@ -74,6 +80,7 @@ Failure classify_transport_failure(const HttpOutcome& outcome, const std::string
   if (outcome.failure == TransportFailure::cancelled) failure.scope = Scope::call;
   if (outcome.failure == TransportFailure::certificate) {
     failure.scope = Scope::endpoint;
+    failure.is_setup_error = true;
     failure.error.message += "; check this host's ca_file and client certificate";
   }
   if (outcome.failure == TransportFailure::internal_address) failure.scope = Scope::endpoint;
@@ -266,14 +273,14 @@ Attempt<Authorization> EndpointClient::fetch_token(const Endpoint& endpoint,
     result.error().status = 0;
     return tl::unexpected(std::move(result.error()));
   }
-  return to_attempt(parse_token_response(challenge, download.take_text()));
+  return to_setup_attempt(parse_token_response(challenge, download.take_text()));
 }
 
 Attempt<EndpointClient::Reply> EndpointClient::send_request(const Endpoint& endpoint,
                                                             HttpRequest request, Download& download,
                                                             const std::stop_token& stop_token) {
   RACKPOOL_TRY(to_attempt(check_url_permitted(options_, endpoint, request.url)));
-  RACKPOOL_ASSIGN(tls, to_attempt(load_tls_settings(options_, endpoint, request.url)));
+  RACKPOOL_ASSIGN(tls, to_setup_attempt(load_tls_settings(options_, endpoint, request.url)));
   if (is_any_address_permitted(options_, endpoint, request.url))
     request.max_scope = AddressScope::local;
   request.body_mode = download.get_body_mode();
