@@ -87,6 +87,33 @@ Failure classify_transport_failure(const HttpOutcome& outcome, const std::string
   return failure;
 }
 
+// `outcome` has a transport failure or a status other than 2xx.
+Failure classify_outcome(const HttpOutcome& outcome, const std::string& origin) {
+  const bool has_response = outcome.failure == TransportFailure::none;
+  Failure failure = has_response ? classify_status(outcome.response, origin)
+                                 : classify_transport_failure(outcome, origin);
+  if (has_response) failure.status = outcome.response.status;
+  failure.max_idle_duration = outcome.max_idle_duration;
+  return failure;
+}
+
+// Combines a failure at port 443 with `outage` at port 80, which either a proxy or a plain registry
+// has reported. Either port may be the registry's, so the result permits retries.
+Failure merge_port_failures(Failure outage, Failure tls_failure, bool is_registry_error,
+                            bool has_credentials) {
+  const bool is_denied = tls_failure.error.code == ErrorCode::access_denied;
+  // Repeating a wrong password could only lock the account.
+  if (is_denied && has_credentials && tls_failure.status != 403) return tls_failure;
+  if (is_denied || is_registry_error) {
+    outage.error.code = tls_failure.error.code;
+    outage.status = tls_failure.status;
+  }
+  outage.error.message += "; " + tls_failure.error.message;
+  outage.retry_after = std::max(outage.retry_after, tls_failure.retry_after);
+  outage.scope = tls_failure.scope == Scope::call ? Scope::call : Scope::attempt;
+  return outage;
+}
+
 Digest compute_redirect_key(const std::string& registry, const std::string& target,
                             const Credentials& credentials) {
   return AuthorizationCache::compute_key(registry + " " + normalize_registry(target), credentials);
@@ -116,7 +143,24 @@ Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const Repositor
       (is_default_port_closed || suggests_other_scheme(reply.outcome))) {
     Endpoint other_endpoint = endpoint;
     other_endpoint.url.is_tls = !endpoint.url.is_tls;
-    RACKPOOL_ASSIGN(other_reply, fetch_resource(other_endpoint, request));
+    Attempt<Reply> other_result = fetch_resource(other_endpoint, request);
+    if (is_default_port_closed && reply.outcome.failure != TransportFailure::unreachable &&
+        !(other_result && other_result->outcome.response.is_success())) {
+      // The response to HEAD has no error code. With its status, the caller continues with GET.
+      const bool is_registry_error =
+          other_result && (request.download.get_body_mode() == BodyMode::omitted ||
+                           !format_error_code(other_result->outcome.response.error_body).empty());
+      Failure outage = classify_outcome(reply.outcome, reply.origin);
+      Failure tls_failure = other_result
+                                ? classify_outcome(other_result->outcome, other_result->origin)
+                                : other_result.error();
+      // Port 80 has served this host before, so port 443 belongs to another service.
+      if (used_tls && tls_failure.scope != Scope::call) return tl::unexpected(std::move(outage));
+      return tl::unexpected(merge_port_failures(
+          std::move(outage), std::move(tls_failure), is_registry_error,
+          !request.keychain.get_credentials(endpoint.credentials_host).is_anonymous()));
+    }
+    RACKPOOL_ASSIGN(other_reply, std::move(other_result));
     // During an outage of the known port, another service's error must not count as an answer.
     const bool is_outage = is_default_port_closed && used_tls.has_value() &&
                            !other_reply.outcome.response.is_success();
@@ -316,16 +360,8 @@ Attempt<EndpointClient::Reply> EndpointClient::follow_redirects(HttpRequest requ
 
 Attempt<void> EndpointClient::check_reply(const Reply& reply, Download& download) {
   if (download.is_complete()) return {};
-  if (reply.outcome.failure != TransportFailure::none) {
-    Failure failure = classify_transport_failure(reply.outcome, reply.origin);
-    failure.max_idle_duration = reply.outcome.max_idle_duration;
-    return tl::unexpected(std::move(failure));
-  }
-  if (!reply.outcome.response.is_success()) {
-    Failure failure = classify_status(reply.outcome.response, reply.origin);
-    failure.status = reply.outcome.response.status;
-    return tl::unexpected(std::move(failure));
-  }
+  if (reply.outcome.failure != TransportFailure::none || !reply.outcome.response.is_success())
+    return tl::unexpected(classify_outcome(reply.outcome, reply.origin));
   Attempt<void> result = download.finish_attempt();
   if (!result) result.error().max_idle_duration = reply.outcome.max_idle_duration;
   return result;
