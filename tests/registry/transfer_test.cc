@@ -299,15 +299,15 @@ TEST_F(TransferTest, UnreadableCaFileOfAMirrorOutranksTheRegistrysRefusal) {
   }
 }
 
-TEST_F(TransferTest, PermanentErrorOfAMirrorOrUrlIsReportedWithoutARetry) {
+TEST_F(TransferTest, PermanentErrorOfAMirrorOrUrlIsNotRetriedAndHidesNoDenial) {
   MockServer failing([](const MockRequest&) { return MockResponse{400}; });
   MockServer server([](const MockRequest&) { return MockResponse{403}; });
   MockServer mirrored([](const MockRequest&) { return MockResponse{403}; });
   options_.hosts[failing.get_host()] = {};
   options_.hosts[mirrored.get_host()].mirrors = {"http://" + failing.get_host()};
-  EXPECT_THAT(read_blob(mirrored.get_host()), FailsWith(ErrorCode::io_error, "HTTP 400"));
+  EXPECT_THAT(read_blob(mirrored.get_host()), FailsWith(ErrorCode::access_denied, "HTTP 403"));
   descriptor_.urls = {"http://" + failing.get_host() + "/blob"};
-  EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::io_error, "HTTP 400"));
+  EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::access_denied, "HTTP 403"));
   EXPECT_EQ(failing.list_requests().size(), 2);
 }
 

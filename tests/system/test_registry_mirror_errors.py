@@ -60,7 +60,6 @@ def test_registry_answer_outranks_permanent_mirror_error(start_mirrored_rack, mi
     assert time.monotonic() - start_time < 60
 
 
-@pytest.mark.xfail(strict=True, reason="a pull reports the mirror's status 400 for a denied blob")
 def test_denied_blob_outranks_permanent_mirror_error(start_mirrored_rack):
     rack, registry = start_mirrored_rack(400)
     reference = registry.add_image("v1", build_image([{"data": b"text"}]))

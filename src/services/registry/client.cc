@@ -35,13 +35,10 @@ bool is_outage(const Failure& failure) {
   return failure.scope == Scope::attempt && failure.error.code == ErrorCode::io_error;
 }
 
-// Whether `failure` outranks the registry's answer, because the endpoint may have the resource. A
-// permanent error, such as status 400, does so only for a blob whose caller does not retry it.
-bool is_inconclusive(const Failure& failure, const RepositoryRequest& request) {
-  if (failure.scope == Scope::attempt) return true;
-  return failure.error.code == ErrorCode::io_error &&
-         (failure.is_setup_error ||
-          (request.retries_mirrors && request.resource.starts_with("blobs/")));
+// Whether `failure` outranks the registry's answer, because the endpoint may have the resource.
+bool is_inconclusive(const Failure& failure) {
+  return failure.scope == Scope::attempt ||
+         (failure.error.code == ErrorCode::io_error && failure.is_setup_error);
 }
 
 // A manifest or a configuration, and the digest that it was verified against.
@@ -167,14 +164,14 @@ struct Client::State {
       const Error& error = result.error().error;
       if (endpoint.descriptor_url) {
         if (last_error.code == ErrorCode::not_found ||
-            (error.code == ErrorCode::io_error && is_inconclusive(result.error(), request)))
+            (error.code == ErrorCode::io_error && is_inconclusive(result.error())))
           last_error.code = error.code;
         last_error.message += "; " + error.describe();
       } else {
         last_error = add_context(context, error);
       }
-      const bool is_pending = is_primary ? result.error().scope == Scope::attempt
-                                         : is_inconclusive(result.error(), request);
+      const bool is_pending =
+          is_primary ? result.error().scope == Scope::attempt : is_inconclusive(result.error());
       if (result.error().is_deferred || (!has_retries && is_pending && !request.is_probe))
         failures.emplace_back(&endpoint, result.error());
     }
