@@ -33,7 +33,18 @@ def test_many_sessions_stay_within_the_byte_quota(make_rack, start_client):
 def test_puts_in_many_sections_at_the_byte_quota_do_not_fence_the_node(make_rack, start_client):
     rack = make_rack(1, "1GiB", None, tenant_quota_percent=25, index_capacity=2_000_000)
     client = start_client(rack, "put_in_sections_at_quota", 256, 1000)
+    client.close_input()
+    assert client.read_line(timeout_s=120).isdigit()
     assert client.read_line(timeout_s=120) == "ok"
+
+
+@pytest.mark.deadline
+def test_puts_in_sections_at_the_byte_quota_do_not_fence_a_slow_node(make_rack, start_client):
+    rack = make_rack(1, "1GiB", None, tenant_quota_percent=25, index_capacity=2_000_000)
+    client = start_client(rack, "put_in_sections_at_quota", 4, 1000)
+    rack.inject_fault("delay", client.read_line(timeout_s=120), by="45ms")
+    client.close_input()
+    assert client.read_line() == "ok"
 
 
 def test_allocation_succeeds_after_leave_under_a_data_limit(make_rack, start_client):

@@ -19,6 +19,8 @@ constexpr std::uint64_t kMaxErrorDivisor = 128;
 constexpr double kErrorFactor = 4;
 // With the headers, a sample inside a read section takes at most 17 round trips.
 constexpr std::uint64_t kMaxSectionBucketCount = 131072;
+// Overlapping loads of a shared sample start at least `renew_deadline` divided by this apart.
+constexpr int kLoadIntervalDivisor = 16;
 constexpr std::uint64_t kReservationsPerSegment = 64;
 
 double get_pool_bytes(const Layout& layout) {
@@ -265,29 +267,36 @@ ByteQuota::Sample ByteQuota::load_sample(bool is_in_section, bool needs_tenants)
 
 std::shared_ptr<const ByteQuota::Sample> ByteQuota::load_shared_sample(bool needs_tenants) {
   SharedSample& shared = shared_samples_.at(needs_tenants ? 1 : 0);
-  const std::uint64_t min_number = shared.started_count.load() + 1;
-  while (true) {
+  const Duration load_interval = layout_.parameters.renew_deadline / kLoadIntervalDivisor;
+  std::unique_lock lock(mutex_);
+  const std::uint64_t min_number = shared.started_count + 1;
+  while (shared.number < shared.started_count && !shared.latest_output.expired()) {
+    // A load that began before this call delays the next one by at most `load_interval`. For a
+    // later load, the timeout matters only if it throws.
+    const Duration timeout = shared.started_count < min_number
+                                 ? shared.start_time + load_interval - runtime_.get_time()
+                                 : load_interval;
+    if (timeout <= Duration::zero()) break;
     const std::uint32_t ticket = shared_sample_event_.get_ticket();
-    std::unique_lock lock(mutex_);
-    if (shared.number >= min_number) return shared.sample;
-    // Waiters do not queue on the mutex, because later loaders could overtake them without limit.
-    std::unique_lock load_lock(shared.load_mutex, std::try_to_lock);
     lock.unlock();
-    if (!load_lock) {
-      // The timeout matters only if the load throws.
-      shared_sample_event_.wait(ticket, layout_.parameters.renew_deadline / 8);
-      continue;
-    }
-    const std::uint64_t number = ++shared.started_count;
-    auto sample = std::make_shared<const Sample>(load_sample(true, needs_tenants));
+    shared_sample_event_.wait(ticket, timeout);
     lock.lock();
+    if (shared.number >= min_number) return shared.sample;
+  }
+  const auto sample = std::make_shared<Sample>();
+  const std::uint64_t number = ++shared.started_count;
+  shared.start_time = runtime_.get_time();
+  shared.latest_output = sample;
+  lock.unlock();
+  *sample = load_sample(true, needs_tenants);
+  lock.lock();
+  if (number > shared.number) {
     shared.number = number;
     shared.sample = sample;
-    load_lock.unlock();
-    lock.unlock();
-    shared_sample_event_.notify_all();
-    return sample;
   }
+  lock.unlock();
+  shared_sample_event_.notify_all();
+  return sample;
 }
 
 void ByteQuota::update_sample(bool is_in_section, bool needs_tenants) {

@@ -18,7 +18,7 @@
 
 namespace rackpool {
 
-// Thread-safe. Lock order: `sample_mutex_` or a `load_mutex`, then `mutex_`.
+// Thread-safe. Lock order: `sample_mutex_`, `mutex_`.
 class ByteQuota {
   // An admitted charge that a sample of the index would miss.
   struct PendingWrite {
@@ -113,12 +113,14 @@ class ByteQuota {
     PeerDeclarations declarations;
   };
 
-  // The latest sample that a thread inside a read section has taken for all such threads.
+  // The latest sample that a thread inside a read section has taken for all such threads. Guarded
+  // by `mutex_`.
   struct SharedSample {
-    // Held during a load.
-    Mutex load_mutex;
-    std::atomic<std::uint64_t> started_count{0};
-    // Guarded by `mutex_`. `number` is the value of `started_count` during the load of `sample`.
+    std::uint64_t started_count = 0;
+    // The start time and the output of the latest load. The output expires if that load throws.
+    TimePoint start_time{};
+    std::weak_ptr<const Sample> latest_output;
+    // `number` is the value of `started_count` during the load of `sample`.
     std::uint64_t number = 0;
     std::shared_ptr<const Sample> sample;
   };
@@ -151,8 +153,8 @@ class ByteQuota {
   // Unless `needs_tenants`, it reads the index only if the values of all tenants together may have
   // reached the quota of one.
   [[nodiscard]] Sample load_sample(bool is_in_section, bool needs_tenants);
-  // Returns a sample that has begun during the call. Concurrent calls share it, so each waits for
-  // at most two loads, whatever the number of threads.
+  // Returns a sample that has begun during the call. Concurrent calls share it. Whatever the number
+  // of threads, each waits for at most one load and `renew_deadline / kLoadIntervalDivisor`.
   [[nodiscard]] std::shared_ptr<const Sample> load_shared_sample(bool needs_tenants);
   // Needs `sample_mutex_`.
   void update_sample(bool is_in_section, bool needs_tenants);
@@ -187,7 +189,7 @@ class ByteQuota {
   bool has_tenants_ = false;
   // Without and with `needs_tenants`.
   std::array<SharedSample, 2> shared_samples_;
-  // Notified after each unlock of a `load_mutex`.
+  // Notified after each load of a shared sample.
   EventCount shared_sample_event_{runtime_};
 
   // Guards all below.

@@ -108,8 +108,9 @@ void fill_quota(const Arguments& arguments) {
   print_line(value_count * value.size());
 }
 
-// Arguments: the thread count, and the value's bytes. One thread fills the quota, and then all put
-// inside read sections for 3 s. Prints "ok", or an error other than `full`.
+// Arguments: the thread count, and the value's bytes. One thread fills the quota and prints the
+// node id. After the end of input, all put inside read sections for 3 s. Prints the result of an
+// erase.
 void put_in_sections_at_quota(const Arguments& arguments) {
   Application application;
   const std::string value(arguments.at(1), 'v');
@@ -119,6 +120,8 @@ void put_in_sections_at_quota(const Arguments& arguments) {
   };
   while (insert_value(application.session)) {
   }
+  print_line(static_cast<unsigned>(application.node.get_id()));
+  wait_for_end_of_input();
   std::latch start(static_cast<std::ptrdiff_t>(arguments.at(0)));
   std::vector<std::jthread> threads(arguments.at(0));
   for (std::jthread& thread : threads) {
