@@ -9,6 +9,15 @@
 #include "core/rack_fixture.h"
 #include "page_cache/page_fixture.h"
 
+namespace rackpool {
+
+struct SegmentCleanerAccess {
+  static LinkedObject& get_first_object(SegmentCleaner& cleaner) { return cleaner.pending_.at(0); }
+  static WordOperation& get_first_change(SegmentCleaner& cleaner) { return cleaner.changes_.at(0); }
+};
+
+}  // namespace rackpool
+
 namespace rackpool::test {
 namespace {
 
@@ -317,6 +326,108 @@ TEST_F(PlausibleWordTest, TakeoverKeepsCopiesBeyondAShortenedPrefix) {
   fail_and_recover_node();
   reuse_free_segments(sessions_[0]);
   verify_and_erase_values(sessions_[0], "tenant", 50);
+}
+
+class NullLink final : public Link {
+ public:
+  explicit NullLink(Incarnation incarnation) : incarnation_(incarnation) {}
+
+  [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
+  void execute(std::span<WordOperation>) override {}
+  void read_lines(std::span<const LineRead>) override {}
+  void write_lines(std::span<const LineWrite>) override {}
+  void revoke(std::span<const Incarnation>) override {}
+  void detach() override {}
+
+ private:
+  Incarnation incarnation_;
+};
+
+// Forwards to `port`, and calls its hooks before the operations that they name.
+class HookedPort final : public Port {
+ public:
+  explicit HookedPort(Port& port)
+      : Port(std::make_unique<NullLink>(port.get_incarnation()), port.get_geometry()),
+        port_(port) {}
+
+  void load_batch(std::span<const CachedLoad> loads) override { port_.load_batch(loads); }
+  void load_and_hash(std::span<const CachedLoad> loads, std::span<std::uint64_t> hashes) override {
+    port_.load_and_hash(loads, hashes);
+  }
+  void store(PoolOffset offset, Bytes bytes) override { port_.store(offset, bytes); }
+  void flush(PoolOffset offset, std::uint64_t size) override { port_.flush(offset, size); }
+  void invalidate(PoolOffset offset, std::uint64_t size) override {
+    port_.invalidate(offset, size);
+  }
+  void store_and_flush(std::span<const LineWrite> writes) override {
+    port_.store_and_flush(writes);
+  }
+  void barrier() override {
+    before_barrier();
+    port_.barrier();
+  }
+  void execute(std::span<WordOperation> operations) override { port_.execute(operations); }
+  void execute_unordered(std::span<WordOperation> operations) override {
+    before_execute_unordered();
+    port_.execute_unordered(operations);
+  }
+  void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override {
+    port_.load_word_lines(lines, words);
+  }
+
+  std::function<void()> before_barrier = [] {};
+  std::function<void()> before_execute_unordered = [] {};
+
+ private:
+  void read_lines(const LineRead&) override {}
+  void store_wild_line(const LineWrite&) override {}
+
+  Port& port_;
+};
+
+// Stray stores into the private lists of a cleaner.
+class CleanerListTest : public PlausibleWordTest {
+ protected:
+  void SetUp() override {
+    PlausibleWordTest::SetUp();
+    write_values(sessions_[0], "tenant", 50);
+    wait_until_all_closed();
+    Member& member = get_member(1);
+    port_ = std::make_unique<HookedPort>(member.port);
+    cleaner_ =
+        std::make_unique<SegmentCleaner>(*port_, member.layout, member.runtime, member.segments,
+                                         member.membership.get_sections(), member.damage);
+  }
+
+  void clean_and_verify_values(const std::function<bool()>& on_progress = [] { return true; }) {
+    const SegmentState victim = get_member(1).segments.load_state(list_used_segments().at(0).id);
+    EXPECT_FALSE(cleaner_->clean_segment(victim, on_progress).retired);
+    cleaner_->close_destination();
+    reuse_free_segments(sessions_[0]);
+    verify_and_erase_values(sessions_[0], "tenant", 50);
+  }
+
+  std::unique_ptr<HookedPort> port_;
+  std::unique_ptr<SegmentCleaner> cleaner_;
+};
+
+TEST_F(CleanerListTest, DamagedOperandIsNotWrittenToASlot) {
+  port_->before_barrier = [this] { SegmentCleanerAccess::get_first_change(*cleaner_).operand = 0; };
+  clean_and_verify_values();
+}
+
+TEST_F(CleanerListTest, DamagedExpectedWordDoesNotRetireTheVictim) {
+  port_->before_execute_unordered = [this] {
+    SegmentCleanerAccess::get_first_change(*cleaner_).expected = 0;
+  };
+  clean_and_verify_values();
+}
+
+TEST_F(CleanerListTest, DamagedSlotOffsetDoesNotRetireTheVictim) {
+  clean_and_verify_values([this] {
+    SegmentCleanerAccess::get_first_object(*cleaner_).offset = layout_.segment_words;
+    return true;
+  });
 }
 
 }  // namespace

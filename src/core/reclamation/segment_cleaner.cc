@@ -15,6 +15,19 @@ constexpr std::size_t kCleanerField = offsetof(SegmentWords, cleaner);
 constexpr std::uint64_t kReadBackBytes = 8 * kSealBytes;
 constexpr std::uint8_t kDestinationLabel = get_label(ObjectKind::value, kCopyLabel);
 
+// It covers every field but `result`.
+std::uint64_t compute_checksum(const WordOperation& change) {
+  const std::uint64_t target_hash =
+      mix_bits(mix_bits(~static_cast<std::uint64_t>(change.kind)) ^ to_integer(change.offset));
+  return mix_bits(mix_bits(target_hash ^ change.operand) ^ change.expected);
+}
+
+std::uint64_t sum_checksums(std::span<const WordOperation> changes) {
+  std::uint64_t sum = 0;
+  for (const WordOperation& change : changes) sum += compute_checksum(change);
+  return sum;
+}
+
 }  // namespace
 
 SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtime,
@@ -42,7 +55,8 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
   std::uint64_t pending_bytes = 0;
   bool can_continue = true;
   const auto visit = [&](std::span<const LinkedObject> found) {
-    for (const LinkedObject& object : found) {
+    for (const LinkedObject object : found) {
+      if (!object.is_intact()) return can_continue = false;
       // A damaged slot reads as corrupt wherever it points.
       if (!object.slot.is_committed() || !object.slot.is_in_bounds(layout_)) continue;
       pending_.push_back(object);
@@ -116,20 +130,29 @@ bool SegmentCleaner::remove_pending() {
   if (victim_.get_kind() == ObjectKind::page && !objects.empty()) {
     RACKPOOL_EVENT(eviction_started, to_integer(victim_.id));
     changes_.clear();
-    for (const LinkedObject& page : std::exchange(objects, {})) {
+    std::uint64_t checksum = 0;
+    for (const LinkedObject page : std::exchange(objects, {})) {
+      if (!page.is_intact()) return false;
       // A second slot of a page, or one of the wrong kind, may have replaced the slot of a value.
       const bool is_duplicate = !changes_.empty() && Slot(changes_.back().expected).get_offset() ==
                                                          page.slot.get_offset();
       const std::uint64_t lost_word = make_lost_page_word(page.slot);
-      if (is_duplicate) changes_.back().operand = lost_word;
+      if (is_duplicate) {
+        checksum -= compute_checksum(changes_.back());
+        changes_.back().operand = lost_word;
+        checksum += compute_checksum(changes_.back());
+      }
       const bool is_stray = is_duplicate || page.slot.get_kind() != ObjectKind::page;
-      changes_.push_back(
+      const WordOperation change =
           make_slot_clear(page.offset, page.slot.get_word(),
-                          is_stray ? lost_word : layout_.index.get_cleared_word(page.offset)));
+                          is_stray ? lost_word : layout_.index.get_cleared_word(page.offset));
+      checksum += compute_checksum(change);
+      changes_.push_back(change);
     }
-    if (!change_slots()) return false;
+    if (!change_slots(checksum)) return false;
   }
   while (!objects.empty()) {
+    if (!std::ranges::all_of(objects, &LinkedObject::is_intact)) return false;
     if (!open_destination(get_block_bytes(objects[0].size_class))) return false;
     const std::uint64_t free_bytes = get_destination_bytes();
     std::size_t count = 0;
@@ -154,14 +177,18 @@ bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects) {
 
   changes_.clear();
   PoolOffset offset = begin;
-  for (const LinkedObject& object : objects) {
+  std::uint64_t checksum = 0;
+  for (const LinkedObject object : objects) {
+    if (!object.is_intact()) return false;
     const Slot copy(object.slot.get_tag(), offset, object.size_class);
-    changes_.push_back({WordOperation::Kind::compare_exchange, object.offset, copy.get_word(),
-                        object.slot.get_word()});
+    const WordOperation change{WordOperation::Kind::compare_exchange, object.offset,
+                               copy.get_word(), object.slot.get_word()};
+    checksum += compute_checksum(change);
+    changes_.push_back(change);
     offset = offset + copy.get_block_bytes();
   }
   const std::uint64_t previous_bytes = outcome_.removed_bytes;
-  const bool is_complete = store_copies(objects, begin, copies) && change_slots();
+  const bool is_complete = store_copies(objects, begin, copies) && change_slots(checksum);
   if (outcome_.removed_bytes != previous_bytes) RACKPOOL_EVENT(object_moved);
   add_garbage(get_checked(destination_), copies.size() - (outcome_.removed_bytes - previous_bytes));
   return is_complete;
@@ -233,18 +260,26 @@ bool SegmentCleaner::verify_copies(std::span<const LinkedObject> objects, PoolOf
 
 // A compare-exchange that fails has lost to a commit or to another cleaner, which unlinked the
 // object too.
-bool SegmentCleaner::change_slots() {
+bool SegmentCleaner::change_slots(std::uint64_t checksum) {
   while (!changes_.empty()) {
     std::optional<SectionGuard> section(std::in_place, sections_);
     if (RACKPOOL_MUTANT(clean_outside_section)) section.reset();
-    if (!check_claim()) return false;
+    if (!check_claim() || sum_checksums(changes_) != checksum) return false;
     if (RACKPOOL_MUTANT(clean_replaced_object)) {
       for (WordOperation& change : changes_) change.expected = port_.load_word(change.offset);
+      checksum = sum_checksums(changes_);
     }
     port_.execute_unordered(changes_);
     for (const WordOperation& change : changes_) {
       if (change.result == change.expected)
         outcome_.removed_bytes += Slot(change.expected).get_block_bytes();
+    }
+    // A damaged change may have failed although its slot still points into the victim.
+    if (sum_checksums(changes_) != checksum) return false;
+    checksum = 0;
+    for (const WordOperation& change : changes_) {
+      // Only these remain in `changes_`.
+      if (Slot(change.result).is_marker()) checksum += compute_checksum(change);
     }
     if (RACKPOOL_MUTANT(settle_cleaned_marker_outside_section)) section.reset();
     TransactionTable(port_, layout_).settle_blocked_changes(changes_);

@@ -7,6 +7,8 @@
 //    that resets the claim, and cannot be until the section ends. Any node may overtake a cleaner.
 // 2. A copy is sealed and read back before it is linked, so it is never in this node's fault box.
 //    It is compared with a second load of its source, because private memory is in that box too.
+// 3. For the same reason, the lists of objects and of slot changes have checksums. A mismatch ends
+//    the attempt, so the victim is not retired.
 #pragma once
 
 #include "core/heap/segment_table.h"
@@ -57,13 +59,17 @@ class SegmentCleaner {
   [[nodiscard]] std::vector<SegmentId> take_due() { return std::exchange(due_, {}); }
 
  private:
+  // Defined by the tests.
+  friend struct SegmentCleanerAccess;
+
   bool claim_victim(const SegmentState& victim);
   // Returns whether the victim is still closed, claimed by this cleaner and not pinned.
   bool check_claim();
   // Each returns whether the victim no longer holds any of the objects.
   bool remove_pending();
   bool move_objects(std::span<const LinkedObject> objects);
-  bool change_slots();
+  // `checksum` is the sum of the checksums of `changes_`, computed before they were stored.
+  bool change_slots(std::uint64_t checksum);
   bool open_destination(std::uint64_t min_bytes);
   bool try_allocate_range(PoolRange range);
   // Loads `objects` into `buffer`, relocated to `begin`. Returns them, padded to kSealBytes.

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/base/hash.h"
 #include "core/heap/segment_state.h"
 #include "core/index/object_format.h"
 #include "core/index/object_reader.h"
@@ -22,6 +23,14 @@ struct SlotReference {
 struct LinkedObject : SlotReference {
   // From the object's header. No check covers the size class in a slot.
   SizeClass size_class;
+  // Detects a stray store into this structure, which is in the application's heap.
+  std::uint64_t checksum = compute_checksum();
+
+  [[nodiscard]] std::uint64_t compute_checksum() const {
+    return mix_bits(mix_bits(mix_bits(~to_integer(offset)) ^ slot.get_word()) ^
+                    static_cast<std::uint64_t>(size_class));
+  }
+  [[nodiscard]] bool is_intact() const { return checksum == compute_checksum(); }
 };
 
 struct SegmentRange {
