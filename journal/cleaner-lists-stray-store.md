@@ -15,6 +15,6 @@ after their execution. A mismatch ends the attempt, and the victim is not retire
 the send buffer. The slot is not restored, because the damaged word may equal that of a concurrent erase. The walker's scratch buffers, which live
 for one or two round trips, have no checksum either.
 
-**Test.** `CleanerListTest`.
+**Test.** `CleanerListTest`. Its `OperandDamagedDuringExecutionIsNotWrittenToASlot` shows the limit, and is expected to fail.
 
 **Cost.** 8 more bytes and about 24 hash steps for each moved object, and no round trip. It was not timed.
