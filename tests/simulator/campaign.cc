@@ -18,7 +18,6 @@
 namespace rackpool::simulation {
 namespace {
 
-constexpr std::uint64_t kBatchSize = 32;
 // Processor time, so that a loaded machine does not matter.
 constexpr time_t kSpinTimeoutSeconds = 120;
 
@@ -106,7 +105,7 @@ CampaignResult run_campaign(const CampaignOptions& options, const CaseFunction& 
     if (!pending.empty() && children.size() < options.job_count &&
         result.failures.size() < options.max_failure_count) {
       Batch& range = pending.front();
-      const Child child{{range.begin, std::min(range.begin + kBatchSize, range.end)},
+      const Child child{{range.begin, std::min(range.begin + options.batch_size, range.end)},
                         map_shared_report()};
       range.begin = child.batch.end;
       child.report->case_index = child.batch.begin;

@@ -18,6 +18,8 @@ struct CampaignOptions {
   std::uint64_t max_failure_count = 1;
   // Other violations are ignored.
   std::function<bool(const Violation&)> is_failure = [](const Violation&) { return true; };
+  // The cases that share one process, which keeps the memory of each until it exits.
+  std::uint64_t batch_size = 32;
 };
 
 struct FailedCase {
