@@ -54,7 +54,7 @@ def unprivileged_rack(create_rack, tmp_path):
     """A rack of the user `nobody`, on a Machine in `tmp_path`/machine."""
     root = create_rack().directory.parent
     root.chmod(0o777)
-    for name in ("rackpool", "rackpool-node"):
+    for name in ("rackpool", "rackpool-node", "rackpool-pool"):
         shutil.copy(RACKPOOL.with_name(name), root)
     program = root / "run-unprivileged"
     program.write_text('#!/bin/sh\nexec setpriv --reuid=65534 --regid=65534 --clear-groups '
@@ -67,13 +67,18 @@ def unprivileged_rack(create_rack, tmp_path):
     machine.close()
 
 
+def remove_shared_memory(machine):
+    """As logind's RemoveIPC, in the machine's own /dev/shm."""
+    subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}",
+                    "find", "/dev/shm", "-mindepth", "1", "-delete"], check=True)
+
+
 def save_value_and_log_out(rack, machine, pool_file=None):
     rack.start_nodes(1, "16MiB", pool_file=pool_file)
     rack.put_value("key", b"saved")
+    rack.run_command("leave")
+    remove_shared_memory(machine)
     rack.run_command("down", "--keep-pool", reap_timeout=0)
-    # As logind's RemoveIPC, in the machine's own /dev/shm.
-    subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}",
-                    "find", "/dev/shm", "-mindepth", "1", "-delete"], check=True)
 
 
 @pytest.mark.parametrize("pool_file", [None, "/dev/shm/pool"], ids=["memory", "pool-file"])
@@ -90,15 +95,6 @@ def test_pool_that_was_deleted_at_logout_is_not_replaced(unprivileged_rack, tmp_
     save_value_and_log_out(rack, machine, pool_file)
     (tmp_path / "machine/boot_id").write_text(f"{uuid.uuid4()}\n")
     assert "is gone with its values" in rack.run_command("up", **options).stderr
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="RemoveIPC deletes every file that a user owns below /dev/shm.")
-def test_kept_pool_survives_a_logout(unprivileged_rack):
-    rack, machine = unprivileged_rack
-    save_value_and_log_out(rack, machine)
-    rack.start_nodes(1, "16MiB")
-    assert rack.get_value("key") == b"saved"
 
 
 def test_missing_device_is_not_replaced_by_a_file(create_rack, tmp_path):

@@ -32,4 +32,12 @@ void write_back_pool(const std::filesystem::path& path);
 [[nodiscard]] Status remove_unused_pool(const std::filesystem::path& path,
                                         const std::function<Status()>& remove_file);
 
+// Copies the regular pool file `path` durably to the new file `destination`, and then calls
+// `publish_copy`, which makes `path` lead there. No node can join meanwhile. Unless that call
+// succeeds, the original stays valid, and the caller deletes the copy. Fails with `conflict` if a
+// node or a pool process uses the pool.
+[[nodiscard]] Status move_unused_pool(const std::filesystem::path& path,
+                                      const std::filesystem::path& destination,
+                                      const std::function<Status()>& publish_copy);
+
 }  // namespace rackpool

@@ -229,6 +229,7 @@ Status start_all_processes(RackChange& change, Settings settings) {
   // An existing pool determines the node count, and is refused here if it is damaged.
   RACKPOOL_ASSIGN(options, provide_pool(change, settings));
   RACKPOOL_TRY(check_pool_matches(settings, options));
+  RACKPOOL_TRY(change.load_kept_pool());
   RACKPOOL_TRY(publish_pool(rack, settings));
   if (needs_pool_process) {
     RACKPOOL_TRY(create_pool_process_files(change, settings));
@@ -262,6 +263,7 @@ Status launch_pool_process(RackChange& change, Settings settings, StartMode mode
     settings.transport = options.is_native ? daemon::Transport::native : daemon::Transport::tcp;
   }
   RACKPOOL_TRY(check_can_serve(rack, settings));
+  RACKPOOL_TRY(change.load_kept_pool());
   RACKPOOL_TRY(publish_pool(rack, settings));
   RACKPOOL_TRY(create_pool_process_files(change, settings));
   if (mode == StartMode::detached) return spawn_pool_process(rack, settings);
@@ -276,6 +278,8 @@ Status launch_node(RackChange& change, const Settings& settings, StartMode mode,
   RACKPOOL_TRY(check_not_running(rack.get_node(node_id), describe_node(node_id)));
   RACKPOOL_TRY(settings.pool_address.empty() ? select_local_pool(rack, settings)
                                              : select_remote_pool(rack, settings, remote_status));
+  if (settings.pool_address.empty() && settings.pool_file.empty())
+    RACKPOOL_TRY(change.load_kept_pool());
   RACKPOOL_TRY(change.create_process_files(rack.get_node(node_id), settings));
   if (mode == StartMode::detached) return spawn_nodes(rack, {&node_id, 1});
   return replace_this_process(rack.get_node(node_id), make_node_arguments(rack, node_id));

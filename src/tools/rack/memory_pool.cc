@@ -16,7 +16,9 @@
 #include "core/base/runtime.h"
 #include "core/base/units.h"
 #include "core/pool/attached_nodes.h"
+#include "core/pool/stored_pool.h"
 #include "services/support/cgroup_limit.h"
+#include "services/support/file_replacement.h"
 
 namespace rackpool::rack {
 namespace {
@@ -26,6 +28,22 @@ namespace fs = std::filesystem;
 // The link `pool` is made first and removed last, so its target records what to clean up.
 constexpr const char* kMountPointName = "pool-memory";
 constexpr std::string_view kSharedMemoryPrefix = "/dev/shm/rackpool-";
+constexpr const char* kDiskFileName = "nodes/pool.kept";
+// During a move, a link to the file in /dev/shm, so that a crash cannot leak that file.
+constexpr const char* kMoveRecordName = "nodes/pool.moving";
+
+fs::path read_pool_link(const fs::path& rack_directory) {
+  std::error_code error;
+  return fs::read_symlink(rack_directory / "pool", error);
+}
+
+bool is_shared_memory_path(const fs::path& path) {
+  return path.native().starts_with(kSharedMemoryPrefix) && path.parent_path() == "/dev/shm";
+}
+
+fs::path make_shared_memory_path() {
+  return concatenate(kSharedMemoryPrefix, std::hex, get_system_runtime().get_random());
+}
 
 std::uint64_t get_available_memory_bytes() {
   std::ifstream memory_info("/proc/meminfo");
@@ -90,16 +108,16 @@ Status populate_pool(const fs::path& path) {
   return {};
 }
 
+Status check_free_memory(const fs::path& path, std::uint64_t size) {
+  RACKPOOL_TRY(check_capacity(size, get_available_memory_bytes(), "this machine's memory"));
+  return check_capacity(size, fs::space(path.parent_path()).available, path.parent_path().native());
+}
+
 Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
-  const std::uint64_t space_bytes = fs::space(path.parent_path()).available;
-  const auto check_size = [&](std::uint64_t size) -> Status {
-    RACKPOOL_TRY(check_capacity(size, get_available_memory_bytes(), "this machine's memory"));
-    return check_capacity(size, space_bytes, path.parent_path().native());
-  };
-  RACKPOOL_TRY(check_size(options.pool_bytes));
+  RACKPOOL_TRY(check_free_memory(path, options.pool_bytes));
   // The file also holds the control region.
   RACKPOOL_ASSIGN(file_bytes, compute_pool_file_bytes(options));
-  RACKPOOL_TRY(check_size(file_bytes));
+  RACKPOOL_TRY(check_free_memory(path, file_bytes));
   RACKPOOL_TRY(create_pool(path, options));
   return populate_pool(path);
 }
@@ -107,11 +125,54 @@ Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
 Status create_pool_behind_link(const fs::path& rack_directory, const PoolOptions& options) {
   RACKPOOL_ASSIGN(is_mounted, mount_huge_page_tmpfs(rack_directory / kMountPointName));
   if (is_mounted) return create_checked_pool(rack_directory / kMountPointName / "pool", options);
-  const fs::path path =
-      concatenate(kSharedMemoryPrefix, std::hex, get_system_runtime().get_random());
+  const fs::path path = make_shared_memory_path();
   ::unlink((rack_directory / "pool").c_str());
   RACKPOOL_TRY(create_pool_link(rack_directory / "pool", path));
   return create_checked_pool(path, options);
+}
+
+Status remove_disk_file(const fs::path& rack_directory) {
+  const fs::path path = rack_directory / kDiskFileName;
+  // An application that joins the stopped rack leaves a durable witness.
+  ::unlink((path.native() + ".progress").c_str());
+  if (::unlink(path.c_str()) == 0 || errno == ENOENT) return {};
+  return make_system_error(concatenate("cannot remove ", path.native()));
+}
+
+// Deletes the files of a move, apart from the one that the link `pool` names.
+void remove_unpublished_copies(const fs::path& rack_directory) {
+  const fs::path target = read_pool_link(rack_directory);
+  std::error_code error;
+  const fs::path recorded_path = fs::read_symlink(rack_directory / kMoveRecordName, error);
+  if (is_shared_memory_path(recorded_path) && !target.empty() && recorded_path != target)
+    ::unlink(recorded_path.c_str());
+  ::unlink((rack_directory / kMoveRecordName).c_str());
+  if (is_shared_memory_path(target)) std::ignore = remove_disk_file(rack_directory);
+}
+
+// A move would change the owner of another user's pool. Root is exempt from RemoveIPC.
+bool can_move_pool(const fs::path& rack_directory) {
+  struct stat status = {};
+  return ::stat((rack_directory / "pool").c_str(), &status) == 0 && status.st_uid == ::geteuid() &&
+         status.st_uid != 0;
+}
+
+// `target` is the next target of the link `pool`. Either that or the current one is `memory_path`.
+Status move_pool(const fs::path& rack_directory, const fs::path& target,
+                 const fs::path& memory_path) {
+  const fs::path link = rack_directory / "pool";
+  RACKPOOL_TRY(create_pool_link(rack_directory / kMoveRecordName, memory_path));
+  Status status = move_unused_pool(link, rack_directory / target, [&]() -> Status {
+    const fs::path temporary_link = rack_directory / "nodes/link.partial-0";
+    ::unlink(temporary_link.c_str());
+    RACKPOOL_TRY(create_pool_link(temporary_link, target));
+    RACKPOOL_TRY(sync_file(temporary_link.parent_path()));
+    if (::rename(temporary_link.c_str(), link.c_str()) == 0) return {};
+    return make_system_error(concatenate("cannot replace ", link.native()));
+  });
+  if (status) status = sync_file(rack_directory);
+  remove_unpublished_copies(rack_directory);
+  return status;
 }
 
 }  // namespace
@@ -126,18 +187,39 @@ Status create_memory_pool(const fs::path& rack_directory, const PoolOptions& opt
 }
 
 bool has_memory_pool_link(const fs::path& rack_directory) {
-  std::error_code error;
-  const fs::path target = fs::read_symlink(rack_directory / "pool", error);
-  return target == fs::path(kMountPointName) / "pool" ||
-         (target.native().starts_with(kSharedMemoryPrefix) && target.parent_path() == "/dev/shm");
+  const fs::path target = read_pool_link(rack_directory);
+  return target == fs::path(kMountPointName) / "pool" || target == kDiskFileName ||
+         is_shared_memory_path(target);
+}
+
+bool is_pool_moved_to_disk(const fs::path& rack_directory) {
+  return read_pool_link(rack_directory) == kDiskFileName;
+}
+
+Status move_pool_to_disk(const fs::path& rack_directory) {
+  remove_unpublished_copies(rack_directory);
+  const fs::path path = read_pool_link(rack_directory);
+  if (!is_shared_memory_path(path) || !can_move_pool(rack_directory)) return {};
+  return move_pool(rack_directory, kDiskFileName, path);
+}
+
+Status move_pool_to_memory(const fs::path& rack_directory) {
+  remove_unpublished_copies(rack_directory);
+  if (!is_pool_moved_to_disk(rack_directory) || !can_move_pool(rack_directory)) return {};
+  const fs::path path = make_shared_memory_path();
+  RACKPOOL_TRY(check_free_memory(path, fs::file_size(rack_directory / kDiskFileName)));
+  RACKPOOL_TRY(move_pool(rack_directory, path, path));
+  return populate_pool(path);
 }
 
 Status remove_memory_pool(const fs::path& rack_directory) {
   if (!has_memory_pool_link(rack_directory)) return {};
   const fs::path link = rack_directory / "pool";
   const AttachedNodes nodes(link);
-  std::error_code error;
-  if (const fs::path target = fs::read_symlink(link, error); target.is_relative()) {
+  remove_unpublished_copies(rack_directory);
+  if (const fs::path target = read_pool_link(rack_directory); target == kDiskFileName) {
+    RACKPOOL_TRY(remove_disk_file(rack_directory));
+  } else if (target.is_relative()) {
     const fs::path mount_point = rack_directory / kMountPointName;
     ::umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
     if (::rmdir(mount_point.c_str()) != 0 && errno != ENOENT && errno != ENOTEMPTY) {

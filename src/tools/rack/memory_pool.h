@@ -18,6 +18,14 @@ namespace rackpool::rack {
 // Whether `rack_directory`/pool is a link of create_memory_pool. Its target may be gone.
 [[nodiscard]] bool has_memory_pool_link(const std::filesystem::path& rack_directory);
 
+// At logout, logind's RemoveIPC deletes a user's files in /dev/shm. These move such a pool to the
+// nodes directory of a locked rack and back, and do nothing for any other pool. After a failure or
+// a crash, `rack_directory`/pool leads to a complete pool. They fail with `conflict` if it is in
+// use.
+[[nodiscard]] Status move_pool_to_disk(const std::filesystem::path& rack_directory);
+[[nodiscard]] Status move_pool_to_memory(const std::filesystem::path& rack_directory);
+[[nodiscard]] bool is_pool_moved_to_disk(const std::filesystem::path& rack_directory);
+
 // Removes all that create_memory_pool made inside `rack_directory`, even if that call crashed, and
 // nothing else. Fences the nodes that still map the pool. Succeeds if there is nothing to remove.
 [[nodiscard]] Status remove_memory_pool(const std::filesystem::path& rack_directory);

@@ -54,6 +54,18 @@ Status RackChange::create_memory_pool(const PoolOptions& options) {
   return {};
 }
 
+Status RackChange::load_kept_pool() {
+  if (had_processes_) return {};
+  was_pool_on_disk_ = is_pool_moved_to_disk(rack_.directory);
+  // The saved target of the link is about to be deleted.
+  if (was_pool_on_disk_) {
+    std::erase_if(entries_,
+                  [&](const SavedEntry& entry) { return entry.path == rack_.directory / "pool"; });
+  }
+  const Status status = move_pool_to_memory(rack_.directory);
+  return has_error(status, ErrorCode::conflict) ? Status{} : status;
+}
+
 Status RackChange::create_pool_file(const fs::path& path, const PoolOptions& options) {
   RACKPOOL_TRY(create_pool(path, options));
   if (fs::is_regular_file(path)) created_file_ = path;
@@ -132,6 +144,7 @@ void RackChange::roll_back() const {
   } else if (!had_marker_) {
     ::rename(rack_.get_marker_file().c_str(), rack_.get_stopped_marker_file().c_str());
   }
+  if (was_pool_on_disk_) save_kept_pool(rack_);
 }
 
 }  // namespace rackpool::rack

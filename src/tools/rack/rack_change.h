@@ -27,6 +27,8 @@ class RackChange {
   }
 
   [[nodiscard]] Status create_memory_pool(const PoolOptions& options);
+  // Moves a pool that `down --keep-pool` has put on the disk back to memory, unless it is in use.
+  [[nodiscard]] Status load_kept_pool();
   // `path` is missing, or a blank device.
   [[nodiscard]] Status create_pool_file(const std::filesystem::path& path,
                                         const PoolOptions& options);
@@ -64,6 +66,7 @@ class RackChange {
   bool was_stopped_;
   bool had_processes_;
   bool has_created_memory_pool_ = false;
+  bool was_pool_on_disk_ = false;
   std::filesystem::path created_file_;
   std::vector<SavedEntry> entries_;
   std::vector<SavedProcess> processes_;

@@ -180,6 +180,13 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   return synchronisation;
 }
 
+void save_kept_pool(const daemon::RackLayout& rack) {
+  if (const Status status = move_pool_to_disk(rack.directory); !status) {
+    std::cerr << "rackpool: warning: the pool stays in /dev/shm, where systemd may delete it at "
+              << "logout: " << status.error().message << '\n';
+  }
+}
+
 Result<bool> stop_rack(const daemon::RackLayout& rack, const StopOptions& options) {
   Result<FileDescriptor> lock = lock_rack(rack);
   if (has_error(lock, ErrorCode::not_found)) return false;
@@ -191,7 +198,9 @@ Result<bool> stop_rack(const daemon::RackLayout& rack, const StopOptions& option
     return remove_memory_pool(rack.directory).map([] { return false; });
   }
   if (!options.kills_containerd_containers) RACKPOOL_TRY(check_no_containerd_containers(rack));
-  return stop_locked_rack(rack, *lock, options).map([] { return true; });
+  RACKPOOL_TRY(stop_locked_rack(rack, *lock, options));
+  if (options.keeps_pool) save_kept_pool(rack);
+  return true;
 }
 
 }  // namespace rackpool::rack

@@ -40,4 +40,7 @@ struct StopOptions {
                                       const FileDescriptor& rack_lock,
                                       const StopOptions& options = {});
 
+// Calls `move_pool_to_disk` for a locked and stopped rack, and prints a warning if that fails.
+void save_kept_pool(const daemon::RackLayout& rack);
+
 }  // namespace rackpool::rack

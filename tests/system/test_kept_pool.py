@@ -1,0 +1,134 @@
+"""`down --keep-pool` moves a non-root user's pool to the disk, and the next start moves it back."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import test_missing_pool
+from rack_driver import IS_SANITIZED, needs_root, wait_until
+from test_missing_pool import remove_shared_memory
+
+pytestmark = needs_root
+unprivileged_rack = test_missing_pool.unprivileged_rack
+needs_strace = pytest.mark.skipif(IS_SANITIZED, reason="LeakSanitizer does not work under strace")
+
+
+def save_value(rack, **options):
+    rack.start_nodes(1, "16MiB", None, **options).put_value("key", b"saved")
+
+
+def keep_pool(rack):
+    return rack.run_command("down", "--keep-pool", reap_timeout=0).stderr
+
+
+def list_memory_pools(machine):
+    return list(Path(f"/proc/{machine.process.pid}/root/dev/shm").glob("rackpool-*"))
+
+
+def assert_restarts_in_memory(rack, machine, **options):
+    assert rack.start_nodes(1, "16MiB", None, **options).get_value("key") == b"saved"
+    assert [path.name for path in list_memory_pools(machine)] == [
+        (rack.directory / "pool").readlink().name]
+    assert not (rack.directory / "nodes/pool.kept").exists()
+
+
+def make_injecting_command(rack, machine, name, injection, *arguments):
+    """Applies strace's `injection` to the system calls on `name` in the rack directory."""
+    return ["strace", "-o/dev/null", f"-P{rack.directory / name}", f"-einject={injection}",
+            machine.program, "--rack", rack.directory, *arguments]
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_kept_pool_survives_a_logout(unprivileged_rack, transport):
+    rack, machine = unprivileged_rack
+    save_value(rack, transport=transport)
+    for _ in range(2):
+        assert keep_pool(rack) == ""
+        remove_shared_memory(machine)
+        assert_restarts_in_memory(rack, machine, transport=transport)
+    rack.run_command("check")
+
+
+def test_stopped_rack_accepts_writes_and_down_removes_it(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    backup = rack.run_command("export", "-").stdout
+    rack.run_command("erase", "key")
+    keep_pool(rack)
+    rack.run_command("import", "-", input=backup)
+    remove_shared_memory(machine)
+    assert_restarts_in_memory(rack, machine)
+    keep_pool(rack)
+    rack.run_command("list")
+    rack.run_command("down")
+    rack.assert_removed()
+
+
+def test_failed_start_leaves_the_pool_on_the_disk(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    keep_pool(rack)
+    node_program = rack.directory.with_name("rackpool-node")
+    node_program.chmod(0o644)
+    assert rack.run_command("up", check=False).returncode != 0
+    node_program.chmod(0o755)
+    remove_shared_memory(machine)
+    assert_restarts_in_memory(rack, machine)
+
+
+@needs_strace
+@pytest.mark.parametrize("system_call", ["pwrite64", "fsync"])
+def test_pool_stays_in_memory_if_the_disk_is_full(unprivileged_rack, system_call):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    command = make_injecting_command(rack, machine, "nodes/pool.kept",
+                                     f"{system_call}:error=ENOSPC",
+                                     "down", "--keep-pool", "--reap-timeout=0")
+    assert b"stays in /dev/shm" in subprocess.run(command, capture_output=True, check=True).stderr
+    assert not (rack.directory / "nodes/pool.kept").exists()
+    assert keep_pool(rack) == ""
+    remove_shared_memory(machine)
+    assert_restarts_in_memory(rack, machine)
+
+
+@needs_strace
+@pytest.mark.parametrize("arguments, steps", [
+    (["down", "--keep-pool", "--reap-timeout=0"], [("nodes/pool.kept", "pwrite64:when=3")]),
+    (["up"], [("nodes/pool.kept", "ftruncate")])], ids=["down", "up"])
+def test_killed_move_loses_and_leaks_nothing(unprivileged_rack, arguments, steps):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    for name, system_call in [*steps, ("nodes", "fsync"), ("", "fsync")]:
+        if arguments == ["up"]:
+            keep_pool(rack)
+        command = make_injecting_command(rack, machine, name, f"{system_call}:signal=KILL",
+                                         *arguments)
+        assert subprocess.run(command, capture_output=True, timeout=60).returncode == -9
+        assert_restarts_in_memory(rack, machine)
+    rack.run_command("down", reap_timeout=0)
+    rack.assert_removed()
+
+
+@needs_strace
+def test_join_during_the_move_gets_the_copy(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    command = make_injecting_command(rack, machine, "nodes/pool.kept", "fsync:delay_enter=1000000",
+                                     "down", "--keep-pool", "--reap-timeout=0")
+    with subprocess.Popen(command):
+        wait_until((rack.directory / "nodes/pool.kept").exists)
+        assert b"key" in rack.run_command("list").stdout
+    assert_restarts_in_memory(rack, machine)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="`down` does not move a pool that an application maps.")
+def test_kept_pool_of_a_running_application_survives_a_logout(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    with rack.spawn_command("import", "-"):
+        wait_until(lambda: len(rack.get_status()["nodes"]) == 2)
+        keep_pool(rack)
+    remove_shared_memory(machine)
+    assert_restarts_in_memory(rack, machine)
