@@ -19,26 +19,41 @@ run_ctest() {
   ctest --test-dir "$1" --parallel "$job_count" --output-on-failure --no-tests=error "${@:2}"
 }
 
+declare -A sanitizers=([address]="address,undefined" [thread]=thread)
+
+# Clang builds these, so its warnings are errors too.
+build_with_sanitizers() {
+  cmake -S . -B "build/$1" -G Ninja --log-level=WARNING -DCMAKE_C_COMPILER=clang-19 \
+    -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS_RELEASE=-O1 \
+    -DRACKPOOL_SANITIZER="${sanitizers[$1]}"
+  nice cmake --build "build/$1" "${@:2}"
+}
+
+# Each stage repeats its build, and so reports the errors.
+prebuild_sanitizer_stages() {
+  for stage in "${stages[@]}"; do
+    [[ ! -v sanitizers[$stage] ]] || build_with_sanitizers "$stage" --parallel $((($(nproc) + 1) / 2))
+  done &>/dev/null
+}
+
 # Deadlines hold only on a machine that is not overloaded, so the tests that depend on one run
 # apart from those that compile or start large racks. Torture sizes its racks for the whole machine,
 # so nothing runs beside it.
 run_system_tests() {
   scripts/install_containerd.sh
   local torture=tests/system/test_torture.py
-  for marker in 'not deadline' deadline; do
-    /usr/bin/python3 -m pytest --numprocesses "$(((job_count + 1) / 2))" --dist loadfile \
-      -m "$marker" --ignore $torture tests/system
-  done
+  local pytest=(/usr/bin/python3 -m pytest --dist loadfile --ignore "$torture" tests/system)
+  prebuild_sanitizer_stages &
+  trap wait EXIT
+  "${pytest[@]}" --numprocesses "$(((3 * job_count + 3) / 4))" -m 'not deadline'
+  wait
+  "${pytest[@]}" --numprocesses "$(((job_count + 1) / 2))" -m deadline
   /usr/bin/python3 -m pytest $torture
 }
 
-# Clang builds these, so its warnings are errors too.
 run_with_sanitizers() {
-  local build=build/$1
-  cmake -S . -B "$build" -G Ninja --log-level=WARNING -DCMAKE_C_COMPILER=clang-19 \
-    -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS_RELEASE=-O1 -DRACKPOOL_SANITIZER="$2"
-  cmake --build "$build"
-  run_ctest "$build" --label-exclude models "${@:3}"
+  build_with_sanitizers "$1"
+  run_ctest "build/$1" --label-exclude models "${@:2}"
 }
 
 # A seed replays only if it takes the same steps with either compiler.
@@ -56,12 +71,12 @@ for stage in "${stages[@]}"; do
     unit) run_ctest build ;;
     system) run_system_tests ;;
     address)
-      run_with_sanitizers address address,undefined
+      run_with_sanitizers address
       compare_simulator_builds build/address
       ;;
     # This sanitizer cannot map 4 TB, and its own locks delay the lease threads of a process with
     # hundreds of busy threads.
-    thread) run_with_sanitizers thread thread -E 'FourTerabytes|ThirtyTwoNodes|OverloadTest' ;;
+    thread) run_with_sanitizers thread -E 'FourTerabytes|ThirtyTwoNodes|OverloadTest' ;;
     fuzz) tests/fuzz/run.sh ;;
     kubelet) tests/kubernetes/run.sh ;;
     *)

@@ -18,9 +18,13 @@ target_link_libraries(rackpool-simulator PRIVATE rackpool_simulator CLI11::CLI11
 
 add_subdirectory(tests)
 
-function(add_simulator_test name)
-  add_test(NAME simulator.${name} COMMAND rackpool-simulator --jobs 1 ${ARGN})
+function(add_parallel_simulator_test name job_count)
+  add_test(NAME simulator.${name} COMMAND rackpool-simulator --jobs ${job_count} ${ARGN})
   set_tests_properties(simulator.${name} PROPERTIES LABELS simulator TIMEOUT 1800)
+endfunction()
+
+function(add_simulator_test name)
+  add_parallel_simulator_test(${name} 1 ${ARGN})
 endfunction()
 
 # Sanitizers make a seed several times slower.
@@ -33,9 +37,10 @@ endif()
 foreach(first_seed 0 1200 2400 3600)
   add_simulator_test(seeds.${first_seed} --first-seed ${first_seed} ${shard_options})
 endforeach()
-add_simulator_test(regression_seeds --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
+add_parallel_simulator_test(regression_seeds 6
+                            --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
 add_simulator_test(large_rack --node-count 160 --seed-count 3)
-add_simulator_test(large_remote_rack --node-count 160 --seed-count 3 --features remote)
+add_parallel_simulator_test(large_remote_rack 3 --node-count 160 --seed-count 3 --features remote)
 
 foreach(scenario insert replace erase transaction lock page_load eviction cleaning recovery)
   add_simulator_test(crash_points.${scenario} --crash-points ${scenario}

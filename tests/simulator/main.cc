@@ -92,8 +92,10 @@ int print_trace_result(const RunResult& result) {
 CampaignResult run_and_print(const Arguments& arguments, std::uint64_t case_count,
                              const CaseFunction& run_case,
                              const std::function<std::string(std::uint64_t)>& describe_case) {
-  CampaignResult result =
-      run_campaign({case_count, arguments.job_count, arguments.max_failure_count}, run_case);
+  CampaignOptions options{case_count, arguments.job_count, arguments.max_failure_count};
+  // Stored seeds include large racks, each of which keeps over 1 GiB under the address sanitizer.
+  if (!arguments.seed_file.empty()) options.batch_size = 1;
+  CampaignResult result = run_campaign(options, run_case);
   for (const auto& [case_index, violation] : result.failures) {
     std::cout << describe_case(case_index) << ": " << violation.checker << ": " << violation.message
               << '\n';

@@ -57,7 +57,7 @@ RunResult run_contenders(std::uint64_t seed, Attempt attempt, bool yields) {
 
 std::vector<FailedCase> list_failures(Attempt attempt, bool yields) {
   return run_campaign(
-             {.case_count = 32, .batch_size = 1},
+             {.case_count = 32, .job_count = 4, .batch_size = 1},
              [&](std::uint64_t seed) { return run_contenders(seed, attempt, yields).violation; })
       .failures;
 }
