@@ -208,3 +208,27 @@ def test_pull_after_a_revocation_is_denied(tmp_path, make_rack):
         registry.permissions["alice"].clear()
         rack.expect_error(EXIT_ACCESS_DENIED, "access denied", "pull", reference,
                           auth_file=auth_file)
+
+
+@pytest.mark.parametrize("refer", [refer_by_redirect, refer_by_realm])
+def test_ca_file_of_a_referral_target_is_used(tmp_path, start_server, make_rack, refer):
+    files = create_certificate(tmp_path, "target", f"IP:{OTHER_PUBLIC}")
+    target = start_server(OTHER_PUBLIC)
+    target.socket.context.load_cert_chain(*files)
+    registry = start_server(PUBLIC, refer(target.host))
+    config = tmp_path / "rackpool.toml"
+    config.write_text(f'[registry.hosts."{target.host}"]\nca_file = "{files[0]}"\n')
+    make_rack(nodes=1, config=config).run_command("pull", f"{registry.host}/app")
+
+
+@pytest.mark.parametrize("table_name, registry_name",
+                         [(PUBLIC, f"{PUBLIC}:443"), (f"{PUBLIC}:443", PUBLIC)])
+@pytest.mark.parametrize("setting", ["ca_file", "mirrors"])
+def test_settings_apply_with_and_without_port_443(tmp_path, start_server, make_rack, table_name,
+                                                  registry_name, setting):
+    files = create_certificate(tmp_path, "registry", f"IP:{PUBLIC}")
+    start_server(PUBLIC, port=443).socket.context.load_cert_chain(*files)
+    value = f'"{files[0]}"' if setting == "ca_file" else f'["{start_server(OTHER_PUBLIC).host}"]'
+    config = tmp_path / "rackpool.toml"
+    config.write_text(f'[registry.hosts."{table_name}"]\n{setting} = {value}\n')
+    make_rack(nodes=1, config=config).run_command("pull", f"{registry_name}/app")

@@ -23,6 +23,17 @@ const HostOptions& get_host_options(const ClientOptions& options, const std::str
   return host_options != nullptr ? *host_options : defaults;
 }
 
+// HOST and HOST:443 name one TLS server. Returns the other name, or `host` for any other port.
+std::string get_tls_alias(const std::string& host) {
+  if (host.ends_with(":443")) return host.substr(0, host.rfind(':'));
+  return host.ends_with(']') || host.find(':') == std::string::npos ? host + ":443" : host;
+}
+
+// Returns the name of the table with the mirrors and the TLS files of `host`.
+std::string select_table_name(const ClientOptions& options, const std::string& host) {
+  return find_host_options(options, host) != nullptr ? host : get_tls_alias(host);
+}
+
 // `address` is [http://|https://]HOST[:PORT][/PATH_PREFIX].
 Result<Endpoint> parse_endpoint(const ClientOptions& options, const std::string& address) {
   const bool has_scheme = address.find("://") != std::string::npos;
@@ -62,18 +73,19 @@ Status append_ca_file(const std::filesystem::path& path, std::string& ca_pem) {
   return {};
 }
 
-// Adds the authorities of the endpoint's host to `tls`, and its client certificate unless the
-// request goes to a descriptor's URL.
-Status add_host_files(const ClientOptions& options, const Endpoint& endpoint, TlsSettings& tls) {
-  const std::string& host = endpoint.credentials_host;
-  const HostOptions& host_options = get_host_options(options, host);
+// Adds the authorities of `host` to `tls`.
+Status add_host_files(const ClientOptions& options, const std::string& host,
+                      bool adds_client_certificate, TlsSettings& tls) {
+  const HostOptions& host_options = get_host_options(options, select_table_name(options, host));
   RACKPOOL_TRY(append_ca_file(host_options.ca_file, tls.ca_pem));
   std::filesystem::path certificate_file = host_options.client_certificate_file;
   std::filesystem::path key_file = host_options.client_key_file;
   std::error_code error;
   std::filesystem::directory_iterator entry;
-  if (!options.certificates_directory.empty())
-    entry = std::filesystem::directory_iterator(options.certificates_directory / host, error);
+  if (const std::filesystem::path& directory = options.certificates_directory; !directory.empty()) {
+    entry = std::filesystem::directory_iterator(directory / host, error);
+    if (error) entry = std::filesystem::directory_iterator(directory / get_tls_alias(host), error);
+  }
   for (; !error && entry != end(entry); entry.increment(error)) {
     std::filesystem::path path = entry->path();
     if (path.extension() == ".crt") RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
@@ -82,7 +94,7 @@ Status add_host_files(const ClientOptions& options, const Endpoint& endpoint, Tl
       key_file = path.replace_extension(".key");
     }
   }
-  if (endpoint.descriptor_url || certificate_file.empty()) return {};
+  if (!adds_client_certificate || certificate_file.empty()) return {};
   RACKPOOL_ASSIGN(certificate_pem, read_pem_file(certificate_file, "the client certificate"));
   RACKPOOL_ASSIGN(key_pem, read_pem_file(key_file, "the client certificate"));
   tls.client_certificate_pem = std::move(certificate_pem);
@@ -95,7 +107,7 @@ Status add_host_files(const ClientOptions& options, const Endpoint& endpoint, Tl
 Result<std::vector<Endpoint>> list_endpoints(const ClientOptions& options,
                                              const std::string& registry,
                                              std::span<const std::string> descriptor_urls) {
-  const HostOptions& host_options = get_host_options(options, registry);
+  const HostOptions& host_options = get_host_options(options, select_table_name(options, registry));
   std::vector<Endpoint> endpoints;
   for (const std::string& address : host_options.mirrors) {
     RACKPOOL_ASSIGN(mirror, parse_endpoint(options, std::string(trim_whitespace(address))));
@@ -139,7 +151,9 @@ bool is_any_address_permitted(const ClientOptions& options, const Endpoint& endp
          find_host_options(options, url.get_authority()) != nullptr ||
          find_host_options(options, url.get_authority_with_port()) != nullptr ||
          (!endpoint.descriptor_url &&
-          (endpoint.is_mirror || find_host_options(options, endpoint.credentials_host) != nullptr));
+          (endpoint.is_mirror ||
+           find_host_options(options, select_table_name(options, endpoint.credentials_host)) !=
+               nullptr));
 }
 
 Result<TlsSettings> load_tls_settings(const ClientOptions& options, const Endpoint& endpoint,
@@ -150,7 +164,11 @@ Result<TlsSettings> load_tls_settings(const ClientOptions& options, const Endpoi
     RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
   // As in containerd, these are the endpoint's files wherever it directs the request. With the
   // target's client certificate, any registry could obtain that host's tokens.
-  RACKPOOL_TRY(add_host_files(options, endpoint, tls));
+  RACKPOOL_TRY(add_host_files(options, endpoint.credentials_host, !endpoint.descriptor_url, tls));
+  if (url.get_authority() != endpoint.url.get_authority()) {
+    RACKPOOL_TRY(
+        add_host_files(options, url.get_authority(), /*adds_client_certificate=*/false, tls));
+  }
   return tls;
 }
 
