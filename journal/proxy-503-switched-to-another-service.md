@@ -11,5 +11,4 @@ error in the distribution protocol's format. Credentials that port 443 rejects a
 **Test.** `test_error_at_port_443_does_not_end_retries`.
 
 **Cost.** Until a node's first success at such a host, an error of a registry at port 443 appears only after the retries,
-and a 404 without an error code gives exit code 1. Another service at port 443 that rejects the credentials still
-ends the pull.
+and a 404 without an error code gives exit code 1.

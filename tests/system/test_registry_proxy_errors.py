@@ -42,7 +42,10 @@ class TlsErrorHandler(MockHandler):
         super().setup()
 
     def do_GET(self):
-        self.send_reply(*self.server.response, {})
+        self.server.password_count += "Authorization" in self.headers
+        is_challenge = self.server.response[0] == 401
+        self.send_reply(*self.server.response,
+                        {"WWW-Authenticate": 'Basic realm="other"'} if is_challenge else {})
 
     def finish(self):
         super().finish()
@@ -53,6 +56,8 @@ class TlsErrorHandler(MockHandler):
     (1, False, (404, b""), 0),
     (1, True, (404, b""), 0),
     (1, True, (403, b""), 0),
+    (1, True, (401, b""), 0),
+    (1000, True, (401, b""), 7),
     (1, True, (404, MANIFEST_UNKNOWN), 0),
     (1000, True, (404, b""), 1),
     (1000, True, (404, MANIFEST_UNKNOWN), 3),
@@ -71,11 +76,16 @@ def test_error_at_port_443_does_not_end_retries(make_rack, tmp_path, monkeypatch
         server.context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         server.context.load_cert_chain(*certificate)
         proxy.RequestHandlerClass, proxy.target = ProxyHandler, server.server_address
-        proxy.failure_count = failure_count
+        proxy.failure_count, server.password_count = failure_count, 0
         proxy.add_image("v1", build_image([{"data": b"text"}]))
         for name in ("http_proxy", "https_proxy"):
             monkeypatch.setenv(name, f"http://{proxy.host}")
         for name in ("no_proxy", "NO_PROXY"):
             monkeypatch.setenv(name, "127.0.0.1")
-        result = make_rack(nodes=1, config=config).run_command("pull", REFERENCE, check=False)
+        auth_file = tmp_path / "auth.json"
+        auth_file.write_text('{"auths": {"registry.localhost": {"auth": "YTpi"}}}'
+                             if tls_response[0] == 401 else "{}")
+        result = make_rack(nodes=1, config=config).run_command("pull", REFERENCE, check=False,
+                                                               auth_file=auth_file)
         assert result.returncode == expected_code, result.stderr
+        assert server.password_count <= 1

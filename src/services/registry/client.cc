@@ -94,6 +94,23 @@ struct Client::State {
   // With `has_alternative`, a stall ends the retries even if its attempt has delivered bytes.
   Attempt<void> fetch_with_retries(const Endpoint& endpoint, const RepositoryRequest& request,
                                    unsigned max_attempt_count, bool has_alternative) {
+    Attempt<void> result = repeat_attempts(endpoint, request, max_attempt_count, has_alternative);
+    if (result || !result.error().is_port_80_retryable || max_attempt_count <= 1) return result;
+    Endpoint plain_endpoint = endpoint;
+    plain_endpoint.is_scheme_unknown = plain_endpoint.url.is_tls = false;
+    sleep_unless_stopped(get_retry_delay(options.retry_delay, 1, result.error().retry_after),
+                         request.stop_token);
+    ++retry_count;
+    Attempt<void> plain_result =
+        repeat_attempts(plain_endpoint, request, max_attempt_count - 1, has_alternative);
+    if (plain_result) endpoint_client.cache_scheme(plain_endpoint);
+    const bool is_port_closed =
+        !plain_result && is_outage(plain_result.error()) && !plain_result.error().is_deferred;
+    return is_port_closed ? result : plain_result;
+  }
+
+  Attempt<void> repeat_attempts(const Endpoint& endpoint, const RepositoryRequest& request,
+                                unsigned max_attempt_count, bool has_alternative) {
     for (unsigned attempt_count = 1, failure_count = 0;; ++attempt_count) {
       const std::uint64_t delivered_bytes = request.download.get_delivered_bytes();
       const TimePoint start_time = std::chrono::steady_clock::now();

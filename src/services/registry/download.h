@@ -28,6 +28,8 @@ struct Failure {
   // A certificate, a TLS file or a token server's response is invalid, which says nothing about the
   // resource.
   bool is_setup_error = false;
+  // Port 443 has rejected the credentials during an outage of port 80, which may be the registry's.
+  bool is_port_80_retryable = false;
 };
 
 template <typename T>

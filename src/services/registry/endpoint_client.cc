@@ -103,7 +103,11 @@ Failure merge_port_failures(Failure outage, Failure tls_failure, bool is_registr
                             bool has_credentials) {
   const bool is_denied = tls_failure.error.code == ErrorCode::access_denied;
   // Repeating a wrong password could only lock the account.
-  if (is_denied && has_credentials && tls_failure.status != 403) return tls_failure;
+  if (is_denied && has_credentials && tls_failure.status != 403) {
+    tls_failure.is_port_80_retryable = true;
+    tls_failure.retry_after = outage.retry_after;
+    return tls_failure;
+  }
   if (is_denied || is_registry_error) {
     outage.error.code = tls_failure.error.code;
     outage.status = tls_failure.status;

@@ -46,6 +46,8 @@ class EndpointClient {
   // it.
   [[nodiscard]] bool has_redirected(const std::string& registry, const std::string& host,
                                     const Credentials& credentials) const;
+  // Records the scheme with which `endpoint` has answered.
+  void cache_scheme(const Endpoint& endpoint);
 
  private:
   // The last response of a chain of redirects.
@@ -75,7 +77,6 @@ class EndpointClient {
 
   // Returns whether the host last answered over TLS, or nullopt if it has not answered.
   std::optional<bool> has_used_tls(const Endpoint& endpoint);
-  void cache_scheme(const Endpoint& endpoint);
 
   const ClientOptions& options_;
   HttpTransport& transport_;
