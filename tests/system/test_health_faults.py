@@ -97,6 +97,22 @@ def test_mirror_replaces_a_registry_only_if_it_has_an_image(make_rack, registry,
 
 
 @pytest.mark.deadline
+def test_mirror_replaces_a_registry_only_if_it_grants_access(make_rack, registry, tmp_path):
+    image, auth_file = build_image([{"file": b"text"}]), tmp_path / "node-auth.json"
+    auth_file.write_text("{}")
+    with Registry(tmp_path / "mirror", {"alice": "password"}, {"alice": ["app"]}) as mirror:
+        rack = make_rack(1, "32MiB", config=write_mirror_settings(tmp_path, registry, mirror))
+        mirror.push_image("app", image)
+        rack.run_command("pull", registry.push_image("app", image), auth_file=auth_file)
+        registry.stop_server()
+        with inject_outage(rack, "cut"):
+            wait_until(lambda: "no registry" in fetch_page(rack, 0)[1], MAX_DETECTION_TIME_S, 0.2)
+            assert fetch_page(rack, 0)[0] == 503
+            auth_file.write_text(mirror.write_auth_file("alice").read_text())
+            wait_until(lambda: fetch_page(rack, 0)[0] == 200)
+
+
+@pytest.mark.deadline
 @pytest.mark.parametrize("sent_bytes", [b"", b"GET /healthz HTTP/1.1\r\n"])
 def test_idle_connections_delay_no_health_check(make_rack, sent_bytes):
     rack = make_rack(1, "32MiB")

@@ -13,6 +13,18 @@ constexpr std::size_t kMaxRegistryCount = 8;
 // Of one registry.
 constexpr std::size_t kMaxRecordCount = 8;
 constexpr Duration kResponseTimeout = 12s;
+// Repeating a wrong password at each check could lock the account.
+constexpr Duration kDenialCacheDuration = 1min;
+
+// Returns no credentials, those of the pull and those of its authentication file, each once.
+std::vector<registry::Keychain> list_keychains(const registry::Client& client,
+                                               const ImageRecord& record) {
+  std::vector keychains{registry::Keychain(), record.keychain};
+  if (const auto current = registry::Keychain::load_auths(record.auth_file))
+    keychains.push_back(client.select_credentials(record.reference.repository.registry, *current));
+  keychains.erase(std::ranges::unique(keychains).begin(), keychains.end());
+  return keychains;
+}
 
 }  // namespace
 
@@ -59,14 +71,17 @@ void RegistryProbe::advance_probe(Probe& probe, const Target& target, std::size_
   probe.start_time = now;
   // At the thread limit, the next call sends the request.
   std::ignore = catch_exceptions([&] {
-    probe.request = std::async(std::launch::async, [this, target, endpoint_index] {
-      return probe_endpoint(target, endpoint_index);
+    probe.request = std::async(std::launch::async, [this, &probe, target, endpoint_index] {
+      return probe_endpoint(target, endpoint_index, probe.denials);
     });
   });
 }
 
-// A refusal is an answer too, so requests begin anonymously.
-Status RegistryProbe::probe_endpoint(const Target& target, std::size_t endpoint_index) const {
+// A registry's refusal is an answer too, because a pod may bring other credentials for it.
+Status RegistryProbe::probe_endpoint(const Target& target, std::size_t endpoint_index,
+                                     DenialCache& denials) const {
+  const TimePoint now = std::chrono::steady_clock::now();
+  std::erase_if(denials, [&](const auto& entry) { return entry.second < now; });
   const auto request_blob = [&](const registry::Repository& repository,
                                 const registry::Keychain& keychain,
                                 const registry::Descriptor& blob) {
@@ -79,11 +94,18 @@ Status RegistryProbe::probe_endpoint(const Target& target, std::size_t endpoint_
     for (const RecordPointer& record : target.records) {
       if (record->layers.empty() || record->layers.back().blob.has_other_location()) continue;
       const registry::Descriptor& blob = record->layers.back().blob;
-      status = request_blob(record->reference.repository, {}, blob);
-      // Some servers answer 404 for a repository that the client may not read.
-      if (has_error(status, ErrorCode::not_found) && record->keychain != registry::Keychain())
-        status = request_blob(record->reference.repository, record->keychain, blob);
-      if (!has_error(status, ErrorCode::not_found)) return status;
+      const registry::Repository& repository = record->reference.repository;
+      for (const registry::Keychain& keychain : list_keychains(context_.client, *record)) {
+        const std::string key = repository.to_string() + " " + keychain.serialize();
+        if (denials.contains(key)) continue;
+        status = request_blob(repository, keychain, blob);
+        const bool is_denied = has_error(status, ErrorCode::access_denied);
+        // Some servers answer 404 for a repository that the client may not read.
+        if (!is_denied && !has_error(status, ErrorCode::not_found)) return status;
+        if (is_denied && keychain != registry::Keychain())
+          denials[key] = now + kDenialCacheDuration;
+      }
+      status = make_error(ErrorCode::not_found);
     }
   }
   if (!status) return status;

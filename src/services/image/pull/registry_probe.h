@@ -19,7 +19,12 @@ class RegistryProbe {
   [[nodiscard]] Status check_registries();
 
  private:
+  // Expiry times, by repository and rejected keychain.
+  using DenialCache = std::map<std::string, TimePoint>;
+
   struct Probe {
+    // Only the thread of `request` uses it.
+    DenialCache denials;
     std::future<Status> request;
     TimePoint start_time;
     Status status;
@@ -32,8 +37,9 @@ class RegistryProbe {
   };
 
   void advance_probe(Probe& probe, const Target& target, std::size_t endpoint_index);
-  // Fails with `not_found` only for a mirror that lacks the images of `target.records`.
-  [[nodiscard]] Status probe_endpoint(const Target& target, std::size_t endpoint_index) const;
+  // Fails with `not_found` only for a mirror that lacks or denies the images of `target.records`.
+  [[nodiscard]] Status probe_endpoint(const Target& target, std::size_t endpoint_index,
+                                      DenialCache& denials) const;
 
   Context& context_;
   std::mutex mutex_;
