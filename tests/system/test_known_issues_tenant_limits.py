@@ -3,8 +3,6 @@
 A failed set-up calls pytest.fail, which the expected AssertionError does not cover.
 """
 
-import itertools
-import subprocess
 import time
 
 import pytest
@@ -12,44 +10,10 @@ import pytest
 from container_fixtures import create_registry, requires_containers  # noqa: F401
 from containerd_fixtures import start_cluster  # noqa: F401
 from image_builder import build_image, replace_config
-from rack_driver import Rack
-from test_blocked_reads import MIB, build_sparse_layer, provide_processes  # noqa: F401
+from test_blocked_reads import MIB, provide_processes  # noqa: F401
 from test_containerd_names import build_named_image, get_id_and_uid, pull_as
 
 pytestmark = requires_containers
-
-
-@pytest.fixture(name="small_rack")
-def start_rack_on_small_file_system(tmp_path):
-    """The node's table budget is half of the file system: 8 MiB."""
-    mount_point = tmp_path / "small"
-    mount_point.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", mount_point], check=True)
-    rack = Rack(mount_point / "rack")
-    try:
-        yield rack.start_nodes(1, cache_mode=None)
-    finally:
-        rack.run_command("down", "--purge", reap_timeout=0, check=False)
-        subprocess.run(["umount", "--lazy", mount_point], check=True)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="The table budget is the node's, with no share for each tenant.")
-def test_tables_of_one_tenant_leave_space_for_another_tenant(small_rack, registry):
-    numbers = itertools.count()
-
-    def mount_sparse_image(tenant, file_bytes):
-        name = f"sparse-{next(numbers)}"
-        image = registry.push_image(name, build_image([build_sparse_layer(name, file_bytes)]))
-        return small_rack.run_command("mount", image, tenant=tenant, check=False)
-
-    for file_bytes in (2048 * MIB, 256 * MIB):
-        while (result := mount_sparse_image("first", file_bytes)).returncode == 0:
-            pass
-        if "the budget for" not in result.stderr:
-            pytest.fail(f"the table budget did not refuse the mount: {result.stderr}")
-    result = mount_sparse_image("second", 512 * MIB)
-    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.deadline

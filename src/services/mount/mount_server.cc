@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
 #include <random>
 #include <set>
 #include <thread>
@@ -260,6 +261,7 @@ class MountServer::State {
     if (attachments_.contains(key)) return {};
     RACKPOOL_TRY(start_serving());
     const bool is_pending = pending_numbers_.contains(key);
+    if (!is_pending) RACKPOOL_TRY(check_mount_share(key.tenant, chain.get_tree()));
     Tree tree{is_pending ? pending_numbers_.at(key)
                          : allocate_number() << kRandomBitCount | std::random_device()(),
               key.tenant, std::move(chain)};
@@ -268,6 +270,32 @@ class MountServer::State {
     RACKPOOL_TRY(assign_layer_numbers(tree));
     pending_numbers_.erase(key);
     return mount_dax_devices(insert_tree(std::move(tree))->second, dax_devices);
+  }
+
+  // Fails if the tenant's trees, with a new one of `files`, need over half of fs.mount-max. Each
+  // tree and each distinct layer is one mount, in the layer namespace and at most one in the
+  // host's.
+  Status check_mount_share(const std::string& tenant, const image::FileTree& files) const {
+    std::size_t max_mount_count = 0;
+    if (!(std::ifstream("/proc/sys/fs/mount-max") >> max_mount_count)) return {};
+    std::vector<const image::FileTree*> trees{&files};
+    std::size_t mount_count = files.layers.size() + 1;
+    for (auto entry = attachments_.lower_bound({tenant});
+         entry != attachments_.end() && entry->first.tenant == tenant; ++entry) {
+      trees.push_back(&entry->second.tree->chain.get_tree());
+      mount_count += entry->second.lower_names.size();
+    }
+    if (mount_count <= max_mount_count / 2) return {};
+    std::set<image::Digest> identities;
+    for (const image::FileTree* tree : trees) {
+      for (const std::uint32_t index : tree->list_mounted_layers())
+        identities.insert(tree->layers[index].get_identity());
+    }
+    mount_count = trees.size() + identities.size();
+    if (mount_count <= max_mount_count / 2) return {};
+    return make_error(ErrorCode::full, concatenate("the tenant's images need ", mount_count,
+                                                   " mounts, but its share of fs.mount-max is ",
+                                                   max_mount_count / 2));
   }
 
   // Returns whether another attempt is needed.

@@ -95,7 +95,9 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
   }
   compute_chain_ids(record.layers);
   const Digest manifest_chain_id = get_chain_id(record.layers);
-  const auto table_hold = context_.tables.hold_tables(list_table_names(record.layers));
+  const auto table_hold =
+      context_.tables.try_hold_tables(list_table_names(record.layers), record.tenant);
+  RACKPOOL_TRY(table_hold);
   RACKPOOL_ASSIGN(provided, provide_layers(request, record, stop_token, report));
   // From here on, the claimed diffIDs are known to be the computed ones.
   record.layers = provided.layers;
@@ -180,10 +182,12 @@ Result<std::shared_ptr<const FileTree>> Puller::share_tree(const ImageRecord& re
   const std::string tree_key =
       (needs_tables ? make_tree_table_name : make_descriptor_table_name)(layers.back());
   const auto find_or_open = [&]() -> Result<std::shared_ptr<const FileTree>> {
-    if (const std::lock_guard lock(mutex_); auto tree = trees_[tree_key].lock()) return tree;
+    // Each tenant has its own hold, so that the tables count towards its share.
+    const std::string tenant_key = tree_key + record.tenant;
+    if (const std::lock_guard lock(mutex_); auto tree = trees_[tenant_key].lock()) return tree;
     std::vector<std::string> table_names = list_table_names(layers);
     table_names.push_back(tree_key);
-    const auto table_hold = context_.tables.hold_tables(table_names);
+    const auto table_hold = context_.tables.hold_tables(table_names, record.tenant);
     const auto open_layers = needs_tables ? open_tree : open_tree_descriptors;
     RACKPOOL_ASSIGN(opened, open_layers(context_, record, layers, stop_token));
     const auto owner = std::make_shared<std::pair<FileTree, std::shared_ptr<const void>>>(
@@ -194,7 +198,7 @@ Result<std::shared_ptr<const FileTree>> Puller::share_tree(const ImageRecord& re
       std::erase_if(trees_, [](const auto& entry) { return entry.second.expired(); });
       live_tree_count_ = trees_.size();
     }
-    trees_[tree_key] = tree;
+    trees_[tenant_key] = tree;
     return tree;
   };
   // Opening may have to download a layer, so only callers with the same access wait for each other.

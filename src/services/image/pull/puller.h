@@ -15,8 +15,8 @@ class Puller {
   // As Store::pull. Logs one line, with the duration of each phase.
   [[nodiscard]] Result<Image> pull_image(const PullRequest& request);
 
-  // As open_tree, but a tree that is in use on this node is not checked again. The result also
-  // holds the tables of `layers`. Without `needs_tables`, a node that maps layers gets only
+  // As open_tree, but a tree that the tenant uses on this node is not checked again. The result
+  // also holds the tables of `layers`. Without `needs_tables`, a node that maps layers gets only
   // descriptors.
   [[nodiscard]] Result<std::shared_ptr<const FileTree>> share_tree(
       const ImageRecord& record, std::span<const ImageLayer> layers,
@@ -40,8 +40,8 @@ class Puller {
   SharedCalls<std::shared_ptr<const FileTree>> tree_calls_;
 
   std::mutex mutex_;
-  // By the name of the top layer's tree table. Expired entries are erased whenever the size has
-  // doubled.
+  // By the name of the top layer's tree table, and the tenant. Expired entries are erased whenever
+  // the size has doubled.
   std::map<std::string, std::weak_ptr<const FileTree>> trees_;
   std::size_t live_tree_count_ = 0;
 };

@@ -59,14 +59,69 @@ TableStore::TableStore(PoolAccess& pool, fs::path directory, std::uint64_t budge
   }
 }
 
-std::shared_ptr<const void> TableStore::hold_tables(std::span<const std::string> names) {
-  const auto tables = std::make_shared<std::vector<std::shared_ptr<HeldTable>>>();
+bool TableStore::HeldTable::is_held_by(const std::string& tenant) const {
+  const auto entry = tenant_holds.find(tenant);
+  return entry != tenant_holds.end() && !entry->second.expired();
+}
+
+std::shared_ptr<const void> TableStore::hold_tables(std::span<const std::string> names,
+                                                    const std::string& tenant) {
   const std::lock_guard lock(mutex_);
-  for (const std::string& name : names) {
-    auto& table = tables->emplace_back(find_hold(name));
-    if (!table) holds_[name] = table = std::make_shared<HeldTable>();
+  return add_holds(names, tenant);
+}
+
+Result<std::shared_ptr<const void>> TableStore::try_hold_tables(std::span<const std::string> names,
+                                                                const std::string& tenant) {
+  const std::lock_guard lock(mutex_);
+  if (stored_bytes_ > tenant_share_bytes_) {
+    std::uint64_t added_bytes = 0;
+    for (const std::string& name : std::set(names.begin(), names.end())) {
+      const auto hold = find_hold(name);
+      if (!hold || !hold->is_held_by(tenant)) added_bytes += get_file_size(directory_ / name);
+    }
+    if (added_bytes != 0) RACKPOOL_TRY(check_tenant_share(tenant, added_bytes));
   }
-  return tables;
+  return add_holds(names, tenant);
+}
+
+std::shared_ptr<const void> TableStore::add_holds(std::span<const std::string> names,
+                                                  const std::string& tenant) {
+  const auto holds = std::make_shared<std::vector<std::shared_ptr<const void>>>();
+  for (const std::string& name : names) {
+    std::shared_ptr<HeldTable> table = find_hold(name);
+    if (!table) holds_[name] = table = std::make_shared<HeldTable>();
+    holds->push_back(table);
+    if (tenant.empty()) continue;
+    std::erase_if(table->tenant_holds, [](const auto& entry) { return entry.second.expired(); });
+    auto& tenant_hold = holds->emplace_back(table->tenant_holds[tenant].lock());
+    if (!tenant_hold) table->tenant_holds[tenant] = tenant_hold = std::make_shared<char>();
+  }
+  return holds;
+}
+
+Status TableStore::check_tenant_share(const std::string& tenant, std::uint64_t added_bytes) const {
+  std::uint64_t held_bytes = added_bytes;
+  for (const auto& [name, pointer] : holds_) {
+    if (const auto hold = pointer.lock(); hold && hold->is_held_by(tenant))
+      held_bytes += get_file_size(directory_ / name);
+  }
+  if (held_bytes <= tenant_share_bytes_) return {};
+  return make_error(ErrorCode::full,
+                    concatenate("the tables of the tenant's open images need ", held_bytes,
+                                " bytes, but its share of the budget for ", directory_, " is ",
+                                tenant_share_bytes_));
+}
+
+Status TableStore::check_holder_shares(const std::string& name, std::uint64_t added_bytes) const {
+  const auto hold = find_hold(name);
+  if (!hold || stored_bytes_ + added_bytes <= tenant_share_bytes_) return {};
+  Status status;
+  for (const auto& [tenant, tenant_hold] : hold->tenant_holds) {
+    if (tenant_hold.expired()) continue;
+    status = check_tenant_share(tenant, added_bytes);
+    if (status) break;
+  }
+  return status;
 }
 
 std::shared_ptr<TableStore::HeldTable> TableStore::find_hold(const std::string& name) const {
@@ -86,10 +141,11 @@ Result<MappedTable> TableStore::create_table(const std::string& name,
   RACKPOOL_ASSIGN(table, map_table(name, file.get_descriptor()));
   const std::lock_guard lock(mutex_);
   delete_file(directory_ / name);
+  RACKPOOL_TRY(check_holder_shares(name, table.get_bytes().size()));
   RACKPOOL_TRY(reserve_space(table.get_bytes().size()));
   RACKPOOL_TRY(file.commit(Durability::process_crash));
   stored_bytes_ += table.get_bytes().size();
-  if (const auto hold = find_hold(name)) *hold = table;
+  if (const auto hold = find_hold(name)) hold->table = table;
   return table;
 }
 
@@ -119,16 +175,16 @@ Status TableStore::publish_table(const std::string& name, const MappedTable& tab
 std::optional<MappedTable> TableStore::find_on_disk(const std::string& name) {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<HeldTable> hold = find_hold(name);
-  if (hold && *hold) return *hold;
+  if (hold && hold->table) return hold->table;
   const FileDescriptor file(::open((directory_ / name).c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return std::nullopt;
   lock.unlock();
   const Result<MappedTable> table = map_table(name, file.get());
   lock.lock();
-  if (hold && *hold) return *hold;
+  if (hold && hold->table) return hold->table;
   if (has_error(table, ErrorCode::corrupt)) delete_file(directory_ / name);
   if (!table) return std::nullopt;
-  if (hold) *hold = *table;
+  if (hold) hold->table = *table;
   return *table;
 }
 

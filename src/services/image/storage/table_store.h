@@ -4,7 +4,7 @@
 // the table's checksum. Two tables of one name, for example with different checkpoints, never mix.
 //
 // On disk, the tables that nobody holds are a cache. The oldest are deleted when the tables exceed
-// their budget or the file system is nearly full.
+// their budget or the file system is nearly full. One tenant may hold three quarters of the budget.
 #pragma once
 
 #include <filesystem>
@@ -27,10 +27,16 @@ class TableStore {
 
   // Keeps the tables on disk, and mapped once they are found, for as long as the result exists.
   // They need not exist yet. The result may outlive the store.
-  [[nodiscard]] std::shared_ptr<const void> hold_tables(std::span<const std::string> names);
+  // They count towards the share of `tenant`, unless that is empty.
+  [[nodiscard]] std::shared_ptr<const void> hold_tables(std::span<const std::string> names,
+                                                        const std::string& tenant = {});
+  // As hold_tables, but fails with `full` if it adds bytes beyond the share of `tenant`.
+  [[nodiscard]] Result<std::shared_ptr<const void>> try_hold_tables(
+      std::span<const std::string> names, const std::string& tenant);
 
   // Stores on disk the table that `write_table` writes to the descriptor that it receives. Fails
-  // with `full` if the held tables then exceed the budget.
+  // with `full` if the held tables then exceed the budget, or the share of each tenant that holds
+  // it.
   [[nodiscard]] Result<MappedTable> create_table(const std::string& name,
                                                  const std::function<Status(int)>& write_table);
   // Copies `table` to the pool, as far as it fits.
@@ -56,12 +62,24 @@ class TableStore {
     std::uint64_t checksum = 0;
   };
 
-  using HeldTable = std::optional<MappedTable>;
+  struct HeldTable {
+    std::optional<MappedTable> table;
+    // By tenant. Each expires with that tenant's last hold.
+    std::map<std::string, std::weak_ptr<const void>> tenant_holds;
+
+    [[nodiscard]] bool is_held_by(const std::string& tenant) const;
+  };
 
   // Checks the table's checksum, and reports a mismatch.
   [[nodiscard]] Result<MappedTable> map_table(const std::string& name, int descriptor);
-  // Deletes cached tables until `size` more bytes fit. This and the next two require `mutex_`.
+  // Deletes cached tables until `size` more bytes fit. This and the next five require `mutex_`.
   [[nodiscard]] Status reserve_space(std::uint64_t size);
+  [[nodiscard]] Status check_tenant_share(const std::string& tenant,
+                                          std::uint64_t added_bytes) const;
+  [[nodiscard]] Status check_holder_shares(const std::string& name,
+                                           std::uint64_t added_bytes) const;
+  [[nodiscard]] std::shared_ptr<const void> add_holds(std::span<const std::string> names,
+                                                      const std::string& tenant);
   [[nodiscard]] std::shared_ptr<HeldTable> find_hold(const std::string& name) const;
   void delete_file(const std::filesystem::path& path);
   [[nodiscard]] Result<std::optional<Head>> read_head(const std::string& name);
@@ -71,6 +89,7 @@ class TableStore {
   PoolAccess& pool_;
   const std::filesystem::path directory_;
   const std::uint64_t budget_bytes_;
+  const std::uint64_t tenant_share_bytes_ = budget_bytes_ / 4 * 3;
   std::atomic<std::uint64_t> damaged_table_count_{0};
 
   // Also orders the renames and deletions in `directory_`.
