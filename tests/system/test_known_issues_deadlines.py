@@ -3,19 +3,13 @@
 A failed set-up calls pytest.fail, which the expected AssertionError does not cover.
 """
 
-import itertools
 import os
-import resource
-import select
 import signal
-import socket
 import time
 
 import pytest
 
 from known_issue_fixtures import TIMED_OUT, provide_clients  # noqa: F401
-from rack_driver import IS_SANITIZED
-from test_snapshotter_start import CLIENT_PREFACE
 
 CLIENT_SOURCE = "page_loads.cc"
 
@@ -59,24 +53,3 @@ def test_page_is_loaded_once_while_its_loader_stalls(make_rack, start_client):
     if second.read_line() != "ready":
         pytest.fail("the second reader did not join")
     assert second.read_line(timeout_s=15) == TIMED_OUT
-
-
-@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer interposes the functions that wait")
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="gRPC's initialisation retries EMFILE without a timeout.")
-def test_snapshotter_without_descriptors_answers_or_closes_a_connection(make_rack):
-    # With two nodes, each initialises gRPC at its first connection.
-    status = make_rack(2, "64MiB", None).get_node_status(0)
-    pid = status["pid"]
-    used_descriptors = set(map(int, os.listdir(f"/proc/{pid}/fd")))
-    # The lowest free number is for the accepted connection.
-    limit = 1 + next(number for number in itertools.count() if number not in used_descriptors)
-    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
-    resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limits[1]))
-    try:
-        with socket.socket(socket.AF_UNIX) as connection:
-            connection.connect(status["snapshotter_socket"])
-            connection.sendall(CLIENT_PREFACE)
-            assert select.select([connection], [], [], 6)[0], "the connection is silent for 6 s"
-    finally:
-        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)

@@ -1,7 +1,9 @@
 """containerd gives the snapshotter 1 s for the HTTP/2 handshake, and fails pulls if it is late."""
 
+import itertools
 import os
 import resource
+import select
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from containerd_driver import Service
-from rack_driver import needs_root, wait_until
+from rack_driver import IS_SANITIZED, needs_root, wait_until
 
 pytestmark = needs_root
 
@@ -74,3 +76,31 @@ def test_only_node_initialises_grpc_lazily_under_a_low_thread_limit(make_rack):
         with suppress(FileNotFoundError, ProcessLookupError):
             assert not path.read_text().startswith("grpc")
     complete_handshake(status["snapshotter_socket"])
+
+
+@pytest.mark.deadline
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer interposes the functions that wait")
+def test_snapshotter_without_descriptors_answers_or_closes_a_connection(make_rack):
+    # With two nodes, each initialises gRPC at its first connection.
+    status = make_rack(2, "64MiB", None).get_node_status(0)
+    pid = status["pid"]
+    used_descriptors = set(map(int, os.listdir(f"/proc/{pid}/fd")))
+    # The lowest free number is for the accepted connection.
+    limit = 1 + next(number for number in itertools.count() if number not in used_descriptors)
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limits[1]))
+    try:
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(status["snapshotter_socket"])
+            connection.sendall(CLIENT_PREFACE)
+            assert select.select([connection], [], [], 6)[0], "the connection is silent for 6 s"
+    finally:
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+
+    def is_handshake_answered():
+        with socket.socket(socket.AF_UNIX) as connection, suppress(ConnectionError):
+            connection.connect(status["snapshotter_socket"])
+            connection.sendall(CLIENT_PREFACE)
+            return connection.recv(1)
+
+    wait_until(is_handshake_answered)

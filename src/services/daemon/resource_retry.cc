@@ -69,6 +69,7 @@ void* allocate_memory(const char* name, bool may_wait, Arguments... arguments) {
 // A timeout could only abort the node, so the log names the resource. The caller may hold any lock.
 bool should_wait_in_scope(std::string_view message) {
   if (!rackpool::ResourceWaitScope::is_active()) return false;
+  ++rackpool::ResourceWaitScope::retry_count;
   if (rackpool::ResourceWaitScope::should_report_wait())
     std::ignore = ::write(STDERR_FILENO, message.data(), message.size());
   return true;

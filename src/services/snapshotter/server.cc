@@ -8,6 +8,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <future>
 #include <thread>
 
 #include "core/base/checked_optional.h"
@@ -22,6 +23,11 @@
 
 namespace rackpool::snapshotter {
 namespace {
+
+// A connection is closed if gRPC's initialisation still lacks a resource after this time.
+constexpr std::chrono::seconds kResourceTimeout{2};
+// Exceeds the delay between two retries in a ResourceWaitScope.
+constexpr std::chrono::milliseconds kInitialisationPollInterval{200};
 
 // Whether gRPC's threads, about one for each core, could leave too few for a node that containerd
 // may never use.
@@ -144,11 +150,30 @@ class Server::State {
     return {};
   }
 
+  // gRPC's initialisation cannot fail or be cancelled, so it continues after a timeout.
+  Status start_grpc_with_timeout() {
+    if (!grpc_start_.valid()) {
+      if (grpc_) return {};
+      grpc_start_ = std::async(std::launch::async, &State::start_grpc, this);
+      grpc_deadline_ = std::chrono::steady_clock::now() + kResourceTimeout;
+    }
+    while (true) {
+      const std::uint64_t retry_count = ResourceWaitScope::retry_count;
+      if (grpc_start_.wait_for(kInitialisationPollInterval) == std::future_status::ready)
+        return grpc_start_.get();
+      if (ResourceWaitScope::retry_count != retry_count &&
+          std::chrono::steady_clock::now() > grpc_deadline_) {
+        return make_error(ErrorCode::timeout,
+                          "gRPC's initialisation lacks a thread or a file descriptor");
+      }
+    }
+  }
+
   Status prepare_connection() {
-    RACKPOOL_TRY(start_grpc());
-    const ResourceWaitScope scope;
+    RACKPOOL_TRY(start_grpc_with_timeout());
+    // At the thread limit, the first call opens the services.
     if (!opening_thread_.joinable())
-      opening_thread_ = std::jthread([this] { std::ignore = open_services(); });
+      std::ignore = start_thread(opening_thread_, [this] { std::ignore = open_services(); });
     return {};
   }
 
@@ -185,8 +210,11 @@ class Server::State {
   std::optional<Services> services_;
   // Of `services_`, for callers that must not wait for `mutex_`.
   std::atomic<SnapshotStore*> open_snapshots_{nullptr};
-  // Only `thread_` uses it, once that has started. It stops before the services that it calls.
+  // Once `thread_` has started, only that uses it, or `grpc_start_` while it is valid. It stops
+  // before the services that it calls.
   std::optional<GrpcServer> grpc_;
+  std::future<Status> grpc_start_;
+  TimePoint grpc_deadline_;
   std::jthread opening_thread_;
   std::jthread thread_;
 };

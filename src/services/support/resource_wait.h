@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <utility>
 
 namespace rackpool {
@@ -18,6 +20,9 @@ class ResourceWaitScope {
   [[nodiscard]] static bool is_active() { return is_active_; }
   // True for the first call in a scope.
   [[nodiscard]] static bool should_report_wait() { return !std::exchange(has_reported_, true); }
+
+  // The retries of all threads, after a failure in a scope.
+  static constinit inline std::atomic<std::uint64_t> retry_count{0};
 
  private:
   static constinit inline thread_local bool has_reported_ = false;
