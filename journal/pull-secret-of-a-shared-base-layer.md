@@ -11,10 +11,6 @@ tenant's image had the same base layer.
 it is not the top layer of its own. The node's own snapshots never go to a namespace. Reassigning the lower snapshots at each
 pull would only leave the later tenant's secret instead.
 
-**What remains.** If another image has all layers of the removed one, containerd removes no snapshot, and the snapshotter
-cannot tell that image from one whose container is about to be created. It would have to follow containerd's list of images
-(`test_removed_image_that_another_image_extends_leaves_no_record`).
-
 **Test.** `test_removed_image_with_a_shared_base_layer_leaves_no_pull_secret`.
 
 **Cost.** One pass over the snapshots in each `Cleanup`, and one durable write for each reassigned snapshot.

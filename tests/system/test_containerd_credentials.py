@@ -224,6 +224,24 @@ def test_removed_image_with_a_shared_base_layer_leaves_no_pull_secret(cluster):
     wait_until(lambda: not is_secret_stored(), timeout_s=4)
 
 
+@pytest.mark.parametrize("version", VERSIONS)
+def test_removed_image_that_another_image_extends_leaves_no_record(cluster, version):
+    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
+    containerd, registry = cluster.start_containerd(0, version=version), cluster.registry
+    reference = registry.push_image("private", build_image([BASE_LAYER]))
+    image_id = pull_as(containerd, "alice", reference)
+    [record] = rack.directory.glob("nodes/0/images/records/*")
+    extension = registry.push_image("bob", build_data_image(1, 1000)[0])
+    pull_as(containerd, "bob", extension)
+    containerd.remove_image(
+        pull_as(containerd, "bob", registry.push_image("bob:other", build_image([{"file": b""}]))))
+    assert reference in rack.run_command("images", node=0, tenant="team-alice").stdout.decode()
+    containerd.remove_image(image_id)
+    wait_until(lambda: not record.exists())
+    container_id = containerd.start_container(containerd.run_pod(), extension, SLEEP)
+    assert "/data" in containerd.execute_script(container_id, "sha256sum /data")
+
+
 def test_pod_secret_leaves_the_credentials_of_a_mirror(cluster, tmp_path):
     registry, image = cluster.registry, build_image([{"file": b"text"}])
     with Registry(tmp_path / "mirror", {"node": "password"}) as mirror:

@@ -11,11 +11,9 @@ import pytest
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, start_shell)
 from containerd_driver import NODE_NAMESPACE, Pod
-from containerd_fixtures import (  # noqa: F401
-    BASE_LAYER, POOL_LAYERS, SLEEP, build_data_image, start_cluster)
-from image_builder import Entry, build_image
-from rack_driver import EXIT_USAGE, list_processes, wait_until
-from test_containerd_credentials import pull_as
+from containerd_fixtures import POOL_LAYERS, start_cluster  # noqa: F401
+from image_builder import Entry
+from rack_driver import EXIT_USAGE, list_processes
 from test_layer_mounts import ID_MAP_LABELS, unpack_image
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
 
@@ -65,19 +63,6 @@ def test_merged_config_runs_a_runtime_with_its_own_snapshotter(cluster):
     containerd.run_pod()
     assert rack.get_metrics()[POOL_LAYERS] == 1
     assert get_rpc_error(run_pod, containerd, "default", runtime_handler="other") is None
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="containerd removes no snapshot of an image that another image extends.")
-def test_removed_image_that_another_image_extends_leaves_no_record(cluster):
-    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
-    containerd, registry = cluster.start_containerd(0), cluster.registry
-    base_image = build_image([BASE_LAYER])
-    image_id = pull_as(containerd, "alice", registry.push_image("private", base_image))
-    [record] = rack.directory.glob("nodes/0/images/records/*")
-    pull_as(containerd, "bob", registry.push_image("bob", build_data_image(1, 1000)[0]))
-    containerd.remove_image(image_id)
-    wait_until(lambda: not record.exists(), timeout_s=4)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True,

@@ -129,7 +129,55 @@ grpc::Status ImageProxy::ImageFsInfo(Context* context, const Message* request,
 
 grpc::Status ImageProxy::RemoveImage(Context* context, const Message* request, Message* response) {
   const auto lock = tagger_.lock_for_removal(*context);
-  return lock ? forward_request(&Stub::RemoveImage, *context, *request, response) : lock.error();
+  if (!lock) return lock.error();
+  grpc::Status status = forward_request(&Stub::RemoveImage, *context, *request, response);
+  if (!status.ok()) return status;
+  // containerd removes no snapshot of an image that another one extends. A pull that this list
+  // misses waits for `lock` before it reassigns its snapshot.
+  if (const auto chain_ids = list_image_chain_ids(*context))
+    puller_.release_all_unused_images(&*chain_ids);
+  return status;
+}
+
+std::optional<std::set<registry::Digest>> ImageProxy::list_image_chain_ids(const Context& context) {
+  Message opaque_list;
+  cri::ListImagesResponse list;
+  if (!forward_request(&Stub::ListImages, context, Message(), &opaque_list).ok() ||
+      !list.ParseFromString(opaque_list.SerializeAsString())) {
+    return std::nullopt;
+  }
+  std::set<registry::Digest> chain_ids;
+  std::set<std::string> image_ids;
+  for (const auto& image : list.images()) {
+    if (!chain_ids_.contains(image.id())) {
+      const auto chain_id = fetch_chain_id(context, image.id());
+      if (!chain_id) return std::nullopt;
+      chain_ids_[image.id()] = *chain_id;
+    }
+    image_ids.insert(image.id());
+    chain_ids.insert(chain_ids_[image.id()]);
+  }
+  std::erase_if(chain_ids_, [&](const auto& entry) { return !image_ids.contains(entry.first); });
+  return chain_ids;
+}
+
+std::optional<registry::Digest> ImageProxy::fetch_chain_id(const Context& context,
+                                                           const std::string& image_id) {
+  // The rest of this JSON object is the image's configuration, which may be too large to parse.
+  constexpr std::string_view kPrefix = R"({"chainID":")";
+  cri::ImageStatusRequest request;
+  request.mutable_image()->set_image(image_id);
+  request.set_verbose(true);
+  cri::ImageStatusResponse response;
+  const grpc::Status status = forward_request(&Stub::ImageStatus, context, request, &response);
+  std::string_view info = (*response.mutable_info())["info"];
+  if (status.ok() && info.starts_with(kPrefix)) {
+    info.remove_prefix(kPrefix.size());
+    if (const auto chain_id = registry::Digest::parse(info.substr(0, info.find('"'))))
+      return *chain_id;
+  }
+  spdlog::warn("containerd reports no chain id for image {}: {}", image_id, status.error_message());
+  return std::nullopt;
 }
 
 template <typename T>

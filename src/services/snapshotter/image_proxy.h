@@ -60,6 +60,11 @@ class ImageProxy final : public cri::ImageService::Service {
   RpcResult<cri::PullImageResponse> forward_pull(const Context& context,
                                                  const cri::PullImageRequest& request);
   RpcResult<void> reassign_snapshots(const Pull& pull);
+  // Returns the top chain id of each image of CRI, or nullopt after any error. Requires
+  // ImageTagger::lock_for_removal.
+  std::optional<std::set<registry::Digest>> list_image_chain_ids(const Context& context);
+  std::optional<registry::Digest> fetch_chain_id(const Context& context,
+                                                 const std::string& image_id);
   // Logs and counts an error.
   template <typename T>
   RpcResult<T> refuse_on_error(Result<T> result);
@@ -73,6 +78,8 @@ class ImageProxy final : public cri::ImageService::Service {
   const std::shared_ptr<grpc::Channel> channel_;
   const std::unique_ptr<Stub> containerd_;
   ImageTagger tagger_;
+  // The cache of `list_image_chain_ids`, by image id.
+  std::map<std::string, registry::Digest> chain_ids_;
   std::mutex mutex_;
   // The pulls that containerd is performing. Guarded by `mutex_`.
   std::map<std::string, std::shared_future<RpcResult<cri::PullImageResponse>>> forwarded_pulls_;

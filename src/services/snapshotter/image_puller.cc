@@ -166,11 +166,13 @@ bool ImagePuller::restore_image(const OwnedChain& chain, const registry::Referen
   return new_chain && snapshots_.reassign_pool_snapshots({&*new_chain, 1}, options_.tenant);
 }
 
-void ImagePuller::release_all_unused_images() {
+void ImagePuller::release_all_unused_images(const std::set<registry::Digest>* image_chain_ids) {
   // A damaged record may be the child of any snapshot.
   if (snapshots_.check_records()) {
     const auto result =
-        snapshots_.reassign_base_snapshots(options_.tenant, [this](const OwnedChain& chain) {
+        snapshots_.reassign_base_snapshots(options_.tenant, [&](const OwnedChain& chain) {
+          if (image_chain_ids != nullptr && !image_chain_ids->contains(chain.chain_id))
+            return false;
           return backend_.store->has_owner(chain.tenant, chain.chain_id, image::Owner::snapshotter);
         });
     if (!result) spdlog::warn("cannot reassign a snapshot: {}", result.error().error_message());

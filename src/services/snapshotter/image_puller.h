@@ -71,8 +71,9 @@ class ImagePuller {
   // Releases those of `images`, and of the images of earlier pulls, that nothing refers to. While a
   // snapshot record is damaged, it leaves them to a later call.
   void release_unused_images(std::span<const OwnedImage> images = {});
-  // Takes time in proportion to the number of images.
-  void release_all_unused_images();
+  // Takes time in proportion to the number of images. With `image_chain_ids`, the top chain ids of
+  // all images of containerd, it also releases a removed image that other images extend.
+  void release_all_unused_images(const std::set<registry::Digest>* image_chain_ids = nullptr);
 
  private:
   struct RunningPull {
