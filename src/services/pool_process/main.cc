@@ -13,6 +13,7 @@
 #include "core/base/code_pages.h"
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/base/parallel.h"
 #include "core/base/standard_descriptors.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/pool/pool_counters.h"
@@ -92,7 +93,8 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return parser.exit(error) == 0 ? 0 : 2;
   }
-  const rackpool::Status status = rackpool::tcp::serve_until_signal(options);
+  const rackpool::Status status =
+      rackpool::catch_exceptions([&] { return rackpool::tcp::serve_until_signal(options); });
   if (status) return 0;
   std::cerr << "rackpool-pool: " << status.error().describe() << '\n';
   return status.error().code == rackpool::ErrorCode::invalid_argument ? 2 : 1;

@@ -74,17 +74,16 @@ class EventLoop {
 
 class AsioPoolServer final : public PoolServer {
  public:
-  AsioPoolServer(std::unique_ptr<PoolService> service,
-                 std::unique_ptr<asio::ssl::context> tls_context, unsigned thread_count)
-      : service_(std::move(service)),
-        tls_context_(std::move(tls_context)),
+  AsioPoolServer(std::unique_ptr<asio::ssl::context> tls_context, unsigned thread_count)
+      : tls_context_(std::move(tls_context)),
         loops_(thread_count != 0 ? thread_count : get_core_count()),
         handshake_loops_((loops_.size() + 1) / 2),
         listener_(std::make_unique<Listener>()) {}
 
   ~AsioPoolServer() override { close_connections(); }
 
-  [[nodiscard]] Status listen(const Endpoint& endpoint) {
+  [[nodiscard]] Status listen(std::unique_ptr<PoolService> service, const Endpoint& endpoint) {
+    service_ = std::move(service);
     asio::ip::tcp::acceptor& acceptor = listener_->acceptor;
     SystemError error;
     acceptor.open(endpoint.protocol(), error);
@@ -173,10 +172,10 @@ Result<std::unique_ptr<PoolServer>> PoolServer::start(const PoolServerOptions& o
   RACKPOOL_ASSIGN(endpoints, resolve_address(options.listen_address));
   RACKPOOL_ASSIGN(tls_context,
                   create_tls_context(options.credentials_directory, TlsRole::pool_process));
+  // This throws if descriptors or threads are exhausted, so it precedes the file's in-use mark.
+  auto server = std::make_unique<AsioPoolServer>(std::move(tls_context), options.thread_count);
   RACKPOOL_ASSIGN(service, PoolService::open(options.pool_file, options.prepare_file));
-  auto server = std::make_unique<AsioPoolServer>(std::move(service), std::move(tls_context),
-                                                 options.thread_count);
-  RACKPOOL_TRY(server->listen(endpoints.front()));
+  RACKPOOL_TRY(server->listen(std::move(service), endpoints.front()));
   return server;
 }
 

@@ -1,0 +1,22 @@
+"""A pool process that lacks descriptors at its start reports that, and does not abort."""
+
+import subprocess
+
+import pytest
+
+from rack_driver import IS_SANITIZED, RACKPOOL
+from stored_files import BOOT_ID_OFFSET
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs descriptors of its own")
+def test_start_at_the_descriptor_limit_leaves_the_file_stopped(make_rack, tmp_path):
+    pool_file = tmp_path / "pool"
+    rack = make_rack(1, "16MiB", transport="tcp", pool_file=pool_file)
+    rack.run_command("down", reap_timeout=0)
+    rack.run_command("credentials", tmp_path / "credentials")
+    result = subprocess.run(
+        ["prlimit", "--nofile=20", RACKPOOL.with_name("rackpool-pool"), "--pool-file", pool_file,
+         "--listen=127.0.0.1:0", "--threads=8", "--credentials", tmp_path / "credentials"],
+        capture_output=True, text=True, timeout=30)
+    assert result.returncode == 1 and "Too many open files" in result.stderr, result.stderr
+    assert pool_file.read_bytes()[BOOT_ID_OFFSET] == 0
