@@ -87,6 +87,14 @@ def test_fetch_content_builds_only_the_core(rack, tmp_path):
     shutil.rmtree(build)
 
 
+def run_removal_script(script, action):
+    """Returns the arguments of `systemctl`, which is a stub in a private /run."""
+    return run_program("unshare", "--mount", "sh", "-ec", """
+        mount -t tmpfs none /run; mkdir -p /run/systemd/system; ln -s /bin/echo /run/systemctl
+        PATH=/run exec "$0" "$1"
+        """, script, action).split()
+
+
 @needs_root
 def test_debian_package_runs_a_container(create_rack, tmp_path):
     run_program("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", tmp_path)
@@ -105,6 +113,10 @@ def test_debian_package_runs_a_container(create_rack, tmp_path):
         unit.write_text(unit.read_text().replace("=/usr/bin/", f"={root}/usr/bin/"))
         verification = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True)
         assert (verification.returncode, unit.name.encode() in verification.stderr) == (0, False)
+    run_program("dpkg-deb", "--control", package, tmp_path / "control")
+    assert run_removal_script(tmp_path / "control/prerm", "upgrade") == []
+    assert run_removal_script(tmp_path / "control/prerm", "remove") == [
+        "stop", *sorted(unit.name for unit in units)]
 
     rack = Rack(create_rack().directory, program=root / "usr/bin/rackpool")
     rack.start_nodes(config=root / "etc/rackpool/rackpool.toml", transport="tcp",
