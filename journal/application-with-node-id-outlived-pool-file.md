@@ -10,10 +10,7 @@
 **Fix.** On the `file` back end, `down` recognises a daemon by the name of the process in its thread table. A native pool counts as used only while a pool process
 serves it. A mark in the port word would change the format, and miss the daemons of older releases.
 
-If the file is moved before `down`, nothing can detach its applications. `down` then waits for the default lease (journal/lock-across-replaced-pool.md).
-
-**Remains.** With a longer lease, that wait is too short, and only the application's own check every 100 ms notices the move.
-`test_down_fences_an_application_whose_file_was_moved_during_a_long_lease` shows it in some runs, and is expected to fail.
+If the file is moved before `down`, that waits for the default lease (journal/lock-across-replaced-pool.md). For a longer lease, see journal/moved-file-with-a-long-lease.md.
 
 **Test.** `test_down_with_pool_file.py`: `test_down_fences_an_application_with_a_configured_node_id`.
 

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import struct
 from contextlib import closing
 
 import pytest
@@ -11,8 +12,19 @@ from rack_application import Application
 from rack_driver import BUILD_DIRECTORY, IS_SANITIZED, is_running
 from stored_files import copy_file
 from test_lock_command import get_supervisor_pid, start_holder
+from test_lock_records import round_up
 
 CLIENT_SOURCE = "configured_node_id.cc"
+
+
+def is_port_attached(pool_file, node_id):
+    """See docs/formats.md."""
+    contents = pool_file.read_bytes()
+    port_count, segment_count, shift, control_bytes = struct.unpack_from("<4Q", contents, 24)
+    control_end = port_count * (64 + 256) + round_up(segment_count * 8, 64) + control_bytes
+    end = round_up(control_end, 1 << shift) + (segment_count << shift)
+    [word] = struct.unpack_from("<Q", contents, len(contents) - 4096 - end + 64 * node_id)
+    return word >> 36 == 1
 
 
 def start_rack(rack, transport, pool_file, node_count=1):
@@ -58,8 +70,6 @@ def test_down_waits_for_the_extensions_of_a_pool_file(create_rack, tmp_path, tra
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="`down` cannot open a moved file, and waits only for the default lease.")
 def test_down_fences_an_application_whose_file_was_moved_during_a_long_lease(create_rack, tmp_path):
     rack, pool_file = create_rack(), tmp_path / "pool"
     rack.start_nodes(1, "16MiB", pool_file=pool_file, renew_deadline="10s", lease_duration="20s")
@@ -69,8 +79,11 @@ def test_down_fences_an_application_whose_file_was_moved_during_a_long_lease(cre
         assert application.call("get", "key") == "old"
         application.process.send_signal(signal.SIGSTOP)
         rack.run_command("leave", node=0)
+        assert is_port_attached(pool_file, 1)
         pool_file.rename(tmp_path / "moved")
         rack.run_command("down", reap_timeout=0)
+        # Without this check, the result would depend on which thread resumes first.
+        assert not is_port_attached(tmp_path / "moved", 1)
         start_rack(rack, "file", pool_file).put_value("key", b"new")
         application.send_request("get", "key")
         application.process.send_signal(signal.SIGCONT)

@@ -11,7 +11,9 @@
 #include <fstream>
 
 #include "core/base/errors.h"
+#include "core/node/access.h"
 #include "core/pool/attached_nodes.h"
+#include "core/pool/stored_pool.h"
 #include "services/mount/layers/process_mounts.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
@@ -33,6 +35,8 @@ constexpr const char* kCredentialsName = "credentials";
 constexpr const char* kDurabilityName = "pool.durable";
 // A file in the nodes directory; see `record_pool_boot`.
 constexpr const char* kBootName = "pool.boot";
+// A file in the nodes directory; see `record_file_identity`.
+constexpr const char* kIdentityName = "pool.identity";
 // The marker file's contents if RackPool also created the rack directory.
 constexpr std::string_view kOwnsRackDirectory = "RackPool created this directory and its parent.\n";
 constexpr std::string_view kOwnsNodesDirectory = "RackPool created this directory.\n";
@@ -71,6 +75,47 @@ std::string read_boot_id() {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   return boot_id;
+}
+
+// Returns the device and inode numbers of a regular file, or else an empty string. It does not wait
+// for the server of a FUSE or network file system.
+std::string identify_file(const fs::path& path) {
+  struct statx status = {};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) != 0 ||
+      !S_ISREG(status.stx_mode)) {
+    return {};
+  }
+  return concatenate(status.stx_dev_major, ":", status.stx_dev_minor, ":", status.stx_ino);
+}
+
+// AttachedNodes waits only for the default lease if the file is missing. For a longer lease, this
+// records what `find_moved_pool_file` needs. A full disk must not fail the restart of a node.
+void record_file_identity(const RackLayout& rack, const fs::path& pool_file) {
+  const std::string identity = identify_file(pool_file);
+  if (identity.empty()) return;
+  const Result<PoolOptions> options = load_pool_options(pool_file);
+  if (!options || options->lease_duration <= std::chrono::seconds(2)) return;
+  std::ignore = update_file(rack.get_nodes_directory() / kIdentityName,
+                            concatenate(read_pool_id(pool_file).value_or(0), " ", identity));
+}
+
+// Returns a descriptor in /proc through which some process has the recorded file open, even if that
+// was renamed or deleted, or else an empty path.
+fs::path find_moved_pool_file(const RackLayout& rack) {
+  std::uint64_t pool_id = 0;
+  std::string identity;
+  if (!(std::ifstream(rack.get_nodes_directory() / kIdentityName) >> pool_id >> identity))
+    return {};
+  std::error_code error;
+  const fs::directory_iterator end;
+  for (fs::directory_iterator process("/proc", error); process != end; process.increment(error)) {
+    for (fs::directory_iterator entry(process->path() / "fd", error); entry != end;
+         entry.increment(error)) {
+      if (identify_file(entry->path()) == identity && read_pool_id(entry->path()) == pool_id)
+        return entry->path();
+    }
+  }
+  return {};
 }
 
 // Returns the mount points below `directory`, oldest first.
@@ -190,7 +235,8 @@ Status create_process_files(const daemon::ProcessLayout& process,
 
 std::vector<fs::path> list_location_entries(const RackLayout& rack) {
   std::vector<fs::path> paths{rack.get_nodes_directory() / kDurabilityName,
-                              rack.get_nodes_directory() / kBootName};
+                              rack.get_nodes_directory() / kBootName,
+                              rack.get_nodes_directory() / kIdentityName};
   for (const char* name : {kPoolName, kCredentialsName, kAddressName})
     paths.insert(paths.end(), {rack.get_nodes_directory() / name, rack.directory / name});
   return paths;
@@ -211,6 +257,7 @@ Status publish_pool_file(const RackLayout& rack, const fs::path& pool_file) {
   const fs::path durability_file = rack.get_nodes_directory() / kDurabilityName;
   const bool is_linked = is_same_file(link, pool_file);
   if (is_linked && has_memory_pool_link(rack.directory)) return {};
+  record_file_identity(rack, pool_file);
   // A device is on a tmpfs, but outlives it.
   const bool is_durable = !is_in_memory(pool_file) || fs::is_character_file(pool_file);
   if (is_linked && is_same_file(record, pool_file) && is_durable == fs::exists(durability_file))
@@ -235,7 +282,12 @@ Status withdraw_pool_file(const RackLayout& rack) {
   withdraw_entry(rack, kPoolName);
   ::unlink((rack.get_nodes_directory() / kDurabilityName).c_str());
   ::unlink((rack.get_nodes_directory() / kBootName).c_str());
+  const fs::path moved_file =
+      was_published && nodes.is_file_missing() ? find_moved_pool_file(rack) : "";
+  ::unlink((rack.get_nodes_directory() / kIdentityName).c_str());
   if (!was_published) return {};
+  // A deleted file cannot be marked as stopped, and must not fail the command.
+  if (!moved_file.empty()) std::ignore = AttachedNodes(moved_file).fence_remaining_applications();
   return nodes.is_file_missing() ? nodes.fence_all_nodes() : nodes.fence_remaining_applications();
 }
 
