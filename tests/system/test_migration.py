@@ -1,5 +1,6 @@
 """The commands convert a pool file of version 0.1.0. tests/migration checks all its contents."""
 
+import fcntl
 import subprocess
 
 import pytest
@@ -39,3 +40,20 @@ def test_pool_process_serves_the_old_values(create_rack, pool_file):
     rack.run_command("pool", "--detach", pool_file=pool_file, listen="127.0.0.1:0")
     rack.run_command("node", "--detach", node=0)
     expect_converted_pool(rack)
+
+
+def test_no_command_converts_the_pool_of_a_node_that_is_cut_off(create_rack, pool_file):
+    rack = create_rack()
+    (rack.directory / "nodes/0").mkdir(parents=True)
+    (rack.directory / "nodes/rackpool.marker").write_text(
+        "RackPool created this directory and its parent.\n")
+    (rack.directory / "nodes/pool").symlink_to(pool_file)
+    (rack.directory / "pool").symlink_to("nodes/pool")
+    header = pool_file.read_bytes()[:16]
+    # This lock is all that such a node of 6974bd1 holds.
+    with (rack.directory / "nodes/0/process.lock").open("w") as lock_file:
+        fcntl.lockf(lock_file, fcntl.LOCK_EX)
+        for command in (["status"], ["list"], ["fault", "heal", "--all"]):
+            assert "has format version 2" in rack.run_command(*command, check=False).stderr
+        assert pool_file.read_bytes()[:16] == header
+    assert b"key-2" in rack.run_command("list", tenant="b").stdout

@@ -254,12 +254,32 @@ Status set_migration_lock(const fs::path& path, int descriptor, int operation) {
   return make_system_error(concatenate("cannot lock pool file ", path));
 }
 
+// A node of format 2 that is cut off holds no lock on the pool file, only one in its rack
+// directory. The nodes of a TCP rack never use the file.
+bool has_running_node(const fs::path& rack_directory) {
+  std::error_code error;
+  // A node is started in order to upgrade, and would release its own lock by closing that file.
+  if (std::string_view(program_invocation_short_name) == "rackpool-node" ||
+      fs::exists(rack_directory / "pool.address", error)) {
+    return false;
+  }
+  for (fs::directory_iterator entry(rack_directory / "nodes", error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename() == "pool-process") continue;
+    const auto file = ProcessLocalDescriptor::open(entry->path() / "process.lock", O_RDONLY);
+    struct flock lock = {.l_type = F_WRLCK};
+    if (file && ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) return true;
+  }
+  return false;
+}
+
 Status convert_if_older(const fs::path& path) {
   const std::uint64_t version = PoolFile::read_format_version(path);
   if (!is_older_format(version)) return {};
   RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path, version));
   if (!file.is_stopped_without_mark()) RACKPOOL_TRY(file.verify_state());
-  if (file.lock_exclusively()) return convert_pool_file(file);
+  const bool is_rack_running = version == kOldVersion && has_running_node(path.parent_path());
+  if (!is_rack_running && file.lock_exclusively()) return convert_pool_file(file);
   return make_error(ErrorCode::conflict,
                     concatenate("pool file ", path, " has format version 2, and is converted once ",
                                 "every node and pool process of RackPool 0.1.0 has stopped"));
