@@ -11,7 +11,8 @@ a `leave` while attached, and through the rack's link, which `down` had removed.
 file through the descriptor that it already has.
 
 **Remains.** If the fenced application is killed before its node has closed the link, the file stays marked as in use. An `up` and
-a `down` before the reboot mark it.
+a `down` before the reboot mark it. `down` cannot mark it earlier: a fenced application's writer lock looks like that of a joining node which has
+seen the in-use mark but not yet locked its incarnation. That node, also of a released version, would then write to a file that is marked as complete.
 
 **Test.** `test_replaced_pool.py::test_file_opens_after_a_reboot_if_its_fenced_application_has_left`.
 

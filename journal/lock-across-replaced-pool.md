@@ -28,6 +28,10 @@ the pool is created, so that the wait counts from its first epoch, was tried. Tw
 `test_new_pool_waits_for_the_extensions_of_another_pool`, because a pool can be created before the one that it replaces stops. Failing at
 the timeout would refuse a free lock.
 
+No other fix exists. In those two tests the new pool, its rack directory and its nodes are in the same state, and only an unrelated pool differs.
+So for a timeout below one extension, `lock` must do the same in both: succeed, which overlaps two commands in one test; fail, which skips a
+command whose lock is free in the other; or wait. Only the wait gives no wrong answer.
+
 ## A pool that vanishes
 
 If the file was deleted by something else, `down` could not read its extensions and did not wait, so `acquire_lock` in the next pool succeeded at once.

@@ -8,6 +8,11 @@ settings, and `import` exits with 5, also when repeated. Pools of 48, 64 and 256
 **Cause** (not confirmed). The import does not plan values below 1/128 of a segment, so the unused tails of its segments differ from the
 source's. A pool of fewer than 20 segments has no reserve for the difference.
 
-**Still open.** No fix was tried. Import into a larger pool.
+**Failed attempt.** Small values were planned too, with a subset sum that filled each segment exactly. Two of the test's four cases still failed,
+and a pool of 4,045 values imported whole in one of two runs. Each periodic sealing pads the open segment to a multiple of 4 KiB
+(`Heap::fix_prefixes`), so the space that the same writes need depends on their timing, and one padding shifts all later segments of a plan.
+The change was reverted. Not sealing during an import would leave its saved values writable, and its last free segment is the cleaners' reserve.
+
+**Still open.** Import into a larger pool.
 
 **Test.** `test_import_limits.py::test_a_backup_of_a_small_full_pool_imports_whole`, marked xfail.
