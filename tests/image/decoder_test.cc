@@ -63,6 +63,18 @@ std::vector<Encoding> list_encodings() {
          return compress_fast("") + compress_in_parts(data, 700'001, compress_fast) +
                 compress_fast("");
        }},
+      {"gzip_small_members",
+       [](auto data) {
+         return compress_in_parts(data, 16'000, [](std::string_view part) {
+           return compress_fast("") + add_optional_fields(compress_fast(part));
+         });
+       }},
+      {"gzip_small_stored_members",
+       [](auto data) {
+         return compress_in_parts(data, 16'000, [](std::string_view part) {
+           return add_optional_fields(compress_gzip(part, 0));
+         });
+       }},
       {"zstd", compress_zstd, false},
       {"zstd_frames",
        [](auto data) {

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kFixedHeaderBytes = 10;
 constexpr std::size_t kMaxHeaderBytes = 256 << 10;
 constexpr std::size_t kTrailerBytes = 8;
+// A member's first block refers to no earlier output, but a table has a window for each checkpoint.
+constexpr Window kZeroWindow{};
 
 // Returns the size of the member header that `bytes` starts with, or nullopt if it is incomplete.
 std::optional<std::size_t> measure_header(std::string_view bytes) {
@@ -126,12 +128,12 @@ Status GzipDecoder::consume_header(Bytes& input) {
                                                       blob_offset_ - previous_size));
   }
   input = input.subspan(size ? *size - previous_size : added_size);
-  if (size) {
-    header_.clear();
-    inflater_.reset();
-    state_ = State::body;
-  }
-  return {};
+  if (!size) return {};
+  header_.clear();
+  inflater_.reset();
+  state_ = State::body;
+  if (!is_checkpoint_due()) return {};
+  return report_checkpoint((blob_offset_ - previous_size + *size) * 8, kZeroWindow);
 }
 
 Status GzipDecoder::consume_body(Bytes& input) {
