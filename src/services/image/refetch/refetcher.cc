@@ -81,10 +81,11 @@ Result<bool> Refetcher::advance_read(const Request& request) {
   for (const std::string& tenant : request.list_tenants()) {
     for (const LayerSource& origin :
          list_layer_sources(context_.catalog, tenant, request.diff_id)) {
-      const Result<Candidate> prepared = prepare_candidate(request, origin);
+      Result<Candidate> prepared = prepare_candidate(request, origin);
       if (!prepared && !best_source) best_error = prepared.error();
       if (!prepared) continue;
-      const Candidate& candidate = *prepared;
+      Candidate& candidate = *prepared;
+      candidate.is_fallback = late_count != 0;
       if (candidate.fetcher &&
           candidate.fetcher->read_local_page(request.page_index, request.offset, request.output)) {
         return true;
@@ -200,6 +201,8 @@ void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index
   fetch.due_time = Clock::now() + kStallInterval + (size >> 20) * kDurationPerMebibyte;
   fetch.progress_time = Clock::now();
   fetch.is_retry = !candidate.source->failures.empty();
+  // No other repository waits for a degraded source, and no read waits twice for a late one.
+  fetch.uses_blob_lock = !candidate.source->is_degraded && !candidate.is_fallback;
   fetch.ticket = std::move(ticket);
   threads_.push_back(std::async(std::launch::async, [this, candidate, page_index, &fetch] {
     if (candidate.fetcher) return fetch_span(candidate, page_index, fetch);
@@ -233,6 +236,14 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
   const auto record_progress = [&](Duration stall_duration) {
     if (!fetch.is_retry) fetch.progress_time = Clock::now() - stall_duration;
   };
+  // A wait for another repository must not make this source late, or reads would use other
+  // tenants'.
+  const auto extend_due_time = [&](Duration wait_duration) {
+    const std::lock_guard lock(mutex_);
+    fetch.due_time += wait_duration;
+    fetch.progress_time = Clock::now();
+  };
+  const std::string blob_name = fetch.uses_blob_lock ? origin.layer->blob.digest.to_string() : "";
   // Serving can last for as long as the image runs, so it does not count as a fetch.
   bool is_serving = false;
   const auto begin_serving = [&] {
@@ -242,11 +253,13 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
   const auto fetch_page = [&](registry::EndpointSelection& selection) {
     const Status result =
         candidate.fetcher->fetch_page({.source_name = origin.get_name(),
+                                       .blob_name = blob_name,
                                        .tenant = origin.record->tenant,
                                        .fetch_range = std::bind_front(fetch_range, &selection),
                                        .page_index = page_index,
                                        .on_page = std::bind_front(&Refetcher::deliver_page, this),
                                        .on_wait = record_progress,
+                                       .on_blob_lock_wait = extend_due_time,
                                        .on_serve = begin_serving,
                                        .stop_token = stop_token});
     // Once serving has begun, `fetch` no longer exists, so the call must not be repeated.

@@ -58,6 +58,7 @@ class Refetcher {
     TimePoint due_time;
     std::atomic<TimePoint> progress_time;
     bool is_retry = false;
+    bool uses_blob_lock = false;
     RequestAdmission::Ticket ticket;
     std::atomic<bool> has_bytes{false};
 
@@ -99,6 +100,8 @@ class Refetcher {
     // Null, with kWholeBlob, if the layer table must be loaded first.
     std::shared_ptr<SpanFetcher> fetcher;
     std::size_t span_index = kWholeBlob;
+    // Whether an earlier source of the read is failing or slow.
+    bool is_fallback = false;
   };
   // Of a read's candidates, the one with the greatest state decides whether it waits.
   enum class FetchState { refused, failing, slow, on_time };

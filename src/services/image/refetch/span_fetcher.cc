@@ -27,6 +27,10 @@ constexpr Duration kMinRequestPollInterval = 200us;
 constexpr Duration kMaxRequestPollInterval = 10ms;
 // A waiter downloads the span itself once its requests have been lost for this long.
 constexpr Duration kLostRequestTimeout = 500ms;
+// A wait for another repository's fetch ends after the longer of these two, or after a stall of the
+// first.
+constexpr Duration kBlobLockTimeout = 1s;
+constexpr Duration kBlobLockTimeoutPerMebibyte = 50ms;
 
 // Tables and the containers' writable layers need the rest of the file system more. A tmpfs is
 // memory, so there the node's spill files take only a quarter of the space that other files leave.
@@ -98,7 +102,8 @@ Status SpanFetcher::fetch_page(const Request& request) {
                                            std::as_bytes(std::span(&request.page_index, 1))));
     return {};
   };
-  const auto load_span = [&](const std::function<void()>& report_progress) -> Status {
+  bool is_spilled = false;
+  const auto download = [&](const std::function<void()>& report_progress) -> Status {
     TimePoint poll_time;
     const auto report_and_answer = [&]() -> Status {
       report_progress();
@@ -107,8 +112,14 @@ Status SpanFetcher::fetch_page(const Request& request) {
       poll_time = Clock::now();
       return {};
     };
-    RACKPOOL_ASSIGN(is_spilled,
-                    download_span(request, span_index, should_insert, report_and_answer));
+    return download_span(request, span_index, should_insert, report_and_answer)
+        .map([&](bool has_spilled) { is_spilled = has_spilled; });
+  };
+  const auto load_span = [&](const std::function<void()>& report_progress) -> Status {
+    RACKPOOL_TRY(
+        should_insert && !request.blob_name.empty()
+            ? run_under_blob_lock(request, span_index, read_page, download, report_progress)
+            : download(report_progress));
     if (!is_large || !is_spilled) return {};
     request.on_serve();
     return serve_span(name, request.stop_token);
@@ -125,6 +136,47 @@ Status SpanFetcher::fetch_page(const Request& request) {
   if (is_loaded) return {};
   return download_span(request, span_index, should_insert, [] { return Status{}; }).map([](bool) {
   });
+}
+
+// The wait covers the whole span, even after `read_page` has delivered the page. With a timeout for
+// each page, a slow repository would limit every other to one page a second.
+Status SpanFetcher::run_under_blob_lock(const Request& request, std::size_t span_index,
+                                        const std::function<Result<bool>()>& read_page,
+                                        const Download& download,
+                                        const std::function<void()>& report_progress) {
+  const Duration timeout = std::max<Duration>(
+      kBlobLockTimeout, (reader_.get_span_bytes(span_index) >> 20) * kBlobLockTimeoutPerMebibyte);
+  const TimePoint start_time = Clock::now();
+  TimePoint poll_time = start_time;
+  bool has_page = false;
+  bool has_timed_out = false;
+  const auto poll_page = [&]() -> Status {
+    return has_page ? Status{} : read_page().map([&](bool is_present) { has_page = is_present; });
+  };
+  const auto check_timeout = [&](Duration stall_duration) -> Status {
+    const TimePoint now = Clock::now();
+    request.on_blob_lock_wait(now - std::exchange(poll_time, now));
+    report_progress();
+    has_timed_out = stall_duration >= kBlobLockTimeout || now - start_time >= timeout;
+    return has_timed_out ? make_error(ErrorCode::timeout) : poll_page();
+  };
+  const auto download_if_absent = [&](const std::function<void()>& report_blob_progress) -> Status {
+    RACKPOOL_TRY(poll_page());
+    if (has_page) return {};
+    return download([&] {
+      report_progress();
+      report_blob_progress();
+    });
+  };
+  const Status status = context_.pool.run_single_flight(
+      {.name = make_name("blob-span", {request.blob_name, std::to_string(span_index)}),
+       .is_loaded = [] { return false; },
+       .load = download_if_absent,
+       .stall_timeout = context_.options.stall_timeout,
+       .stop_token = request.stop_token,
+       .on_wait = check_timeout,
+       .has_partial_results = true});
+  return has_timed_out ? download(report_progress) : status;
 }
 
 Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span_index,

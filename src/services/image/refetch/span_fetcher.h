@@ -1,5 +1,8 @@
 // Fetching the spans of one blob again, once in the rack.
 //
+// A fetch takes the span's load lock for its repository, and then the one for its blob. It waits
+// for the second only up to a timeout, because the holder depends on another repository.
+//
 // A span normally goes into the pool. If the pool cannot keep it, every read would fetch it again,
 // so the node also writes pages to a spill file: those that the pool refuses, those of a span that
 // it fetches twice in a short time, and those of a span that is too large for the pool, such as a
@@ -33,8 +36,10 @@ class SpanFetcher {
   [[nodiscard]] const SpanReader& get_reader() const { return reader_; }
 
   struct Request {
-    // Names the blob in its repository. Only fetches with the same name wait for each other.
+    // Names the blob in its repository.
     std::string source_name;
+    // Names the blob in all repositories. If empty, the fetch does not use the blob's lock.
+    std::string blob_name;
     // Is charged for the memory of a download.
     std::string tenant;
     RangeSource fetch_range;
@@ -43,6 +48,8 @@ class SpanFetcher {
     std::function<void(const Digest&, Bytes page)> on_page;
     // Called while another node's fetch of the span is awaited, with the time since its progress.
     std::function<void(Duration stall_duration)> on_wait;
+    // Called while another repository's fetch is awaited, with the time since the previous call.
+    std::function<void(Duration wait_duration)> on_blob_lock_wait;
     // Called when the download has ended and the call goes on to serve the span. No other function
     // of the request is called afterwards.
     std::function<void()> on_serve;
@@ -58,6 +65,13 @@ class SpanFetcher {
                                      MutableBytes output);
 
  private:
+  // Runs `download`, unless another repository's fetch of the span ends in time and `read_page`
+  // then succeeds. Both `download` and the wait report progress through `report_progress`.
+  using Download = std::function<Status(const std::function<void()>& report_progress)>;
+  [[nodiscard]] Status run_under_blob_lock(const Request& request, std::size_t span_index,
+                                           const std::function<Result<bool>()>& read_page,
+                                           const Download& download,
+                                           const std::function<void()>& report_progress);
   // Returns whether the spill file holds the whole span. Without `should_insert`, only the pages
   // that are not spilled go into the pool.
   [[nodiscard]] Result<bool> download_span(const Request& request, std::size_t span_index,
