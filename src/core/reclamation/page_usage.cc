@@ -9,6 +9,9 @@ namespace {
 // The word of last use is an epoch under this flag and kMarkedBit.
 constexpr std::uint64_t kReusedBit = std::uint64_t{1} << 62;
 constexpr std::uint64_t kFlagMask = kMarkedBit | kReusedBit;
+// A segment that is protected but was never used ranks this much older than its last insert, and so
+// below a running container's image, whose last use is 2 to 3 s old.
+constexpr Duration kUnusedSegmentAge = std::chrono::seconds(5);
 
 // The protection word is the epoch at which it ends, with the check of a lease.
 std::uint64_t encode_protection(std::uint64_t epoch) { return encode_lease({}, Epoch{epoch}); }
@@ -123,7 +126,7 @@ void PageUsage::protect_segment(SegmentId segment, Duration duration,
   if (!use_age) return;
   const std::uint64_t use_epoch = epoch - std::min(epoch, count_ticks(*use_age));
   update_word(offset, [&](std::uint64_t word) {
-    return (word & kFlagMask) | std::max(use_epoch, get_use_epoch(word));
+    return (word & kFlagMask) | kReusedBit | std::max(use_epoch, get_use_epoch(word));
   });
 }
 
@@ -134,16 +137,23 @@ void PageUsage::mark_segment(SegmentId segment) {
 
 const SegmentState* PageUsage::choose_coldest(std::span<const SegmentState*> candidates) const {
   const std::uint64_t epoch = get_epoch();
-  const auto get_age_rank = [this](const SegmentState* state) {
-    return std::pair(get_use_epoch(state->usage.last_use), state->id);
+  const std::uint64_t unused_age_epochs = kUnusedSegmentAge / layout_.parameters.tick_interval;
+  const auto is_reused = [](const SegmentState* state) {
+    return (state->usage.last_use & kReusedBit) != 0;
+  };
+  const auto is_protected = [epoch](const SegmentState* state) {
+    return decode_protection(state->usage.protection) > epoch;
+  };
+  const auto get_age_rank = [&](const SegmentState* state) {
+    const bool is_unused = is_protected(state) && !is_reused(state);
+    return std::pair(get_use_epoch(state->usage.last_use) + (is_unused ? 0 : unused_age_epochs),
+                     state->id);
   };
   // At least a quarter of the segments compete by age alone, so that new pages last long enough to
   // be reused.
   const std::span coldest = candidates.first(std::max<std::size_t>(candidates.size() / 4, 1));
   std::ranges::nth_element(candidates, coldest.end() - 1, {}, [&](const SegmentState* state) {
-    const bool is_retained = (state->usage.last_use & kReusedBit) != 0 ||
-                             decode_protection(state->usage.protection) > epoch;
-    return std::pair(is_retained, get_age_rank(state));
+    return std::pair(is_reused(state) || is_protected(state), get_age_rank(state));
   });
   return std::ranges::min(coldest, {}, get_age_rank);
 }

@@ -5,7 +5,8 @@
 //
 // The ranking is a segmented LRU: segments that were never reused and are not protected go first,
 // so a scan evicts only itself. A page that is loaded again soon after its eviction counts as
-// reused, which lets a new working set displace an old one. See journal/eviction.md.
+// reused, which lets a new working set displace an old one. Protection without a use does not
+// displace what was used in the last seconds. See journal/eviction.md.
 #pragma once
 
 #include <atomic>
@@ -34,7 +35,7 @@ class PageUsage {
   void record_first_pass(std::uint64_t position_hash);
   // Removes the position, and returns whether it was in the set.
   [[nodiscard]] bool take_first_pass(std::uint64_t position_hash);
-  // With `use_age`, also raises the segment's last use to that long ago.
+  // With `use_age`, also marks the segment as reused, and raises its last use to that long ago.
   void protect_segment(SegmentId segment, Duration duration, std::optional<Duration> use_age = {});
   void mark_segment(SegmentId segment);
 

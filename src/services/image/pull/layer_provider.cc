@@ -314,8 +314,7 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
   };
   // The limit on listings follows the bytes that have arrived, because a manifest can claim any
   // sizes. That on page records cannot: a tiny layer with a large hole may load before the others.
-  const ImageLimits limits =
-      context_.options.limits.scale_to_image(record_.sum_distinct_blob_bytes());
+  const ImageLimits limits = context_.options.limits.scale_to_image(blob_bytes_);
   LoadMemory counted;
   const auto check_memory = [&](const LoadMemory& memory) -> Status {
     const LoadMemory previous = std::exchange(counted, memory);
@@ -409,11 +408,21 @@ void LayerProvider::sample_cached_layers() {
   }
 }
 
-// Without protection a load counts as a scan, and evicts its own pages before any reused ones.
+// Without protection a load counts as a scan, and evicts its own pages before any reused ones. Its
+// pages count as used, and so evict running images, only if a container is about to read them and
+// the image fits in half of the pool.
 void LayerProvider::protect_pages(std::span<const Digest> digests) {
   std::vector<Key> keys(digests.size());
   std::ranges::transform(digests, keys.begin(), make_content_key);
-  std::ignore = context_.pool.protect_pages(keys, context_.options.protection_interval, 0s);
+  std::unique_lock lock(sample_mutex_);
+  const std::uint64_t image_bytes = std::max(sampled_bytes_ * kSamplePeriod, blob_bytes_);
+  lock.unlock();
+  std::optional<Duration> use_age;
+  if (record_.owner != Owner::mount_command &&
+      image_bytes <= context_.pool.get_properties().capacity_bytes / 2) {
+    use_age = 0s;
+  }
+  std::ignore = context_.pool.protect_pages(keys, context_.options.protection_interval, use_age);
 }
 
 void LayerProvider::report_jobs(const ProgressCallback& on_progress) const {

@@ -88,6 +88,7 @@ class LayerProvider {
 
   Context& context_;
   const ImageRecord& record_;
+  const std::uint64_t blob_bytes_ = record_.sum_distinct_blob_bytes();
   const bool is_for_start_;
   const bool retries_mirrors_;
   const LayerProofs proofs_{

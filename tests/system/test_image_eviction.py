@@ -1,0 +1,129 @@
+"""Which pages an image evicts, and how much a read of an evicted page downloads."""
+
+import json
+import random
+import subprocess
+import time
+import zlib
+from dataclasses import replace
+
+import pytest
+
+from container_fixtures import (  # noqa: F401
+    create_registry, evict_pages, generate_bytes, push_shell_image, requires_containers,
+    run_shell, start_shell)
+from image_builder import build_image, build_layer, build_tar, compute_digest
+from rack_driver import wait_until
+from slow_proxy import SlowProxy
+
+pytestmark = requires_containers
+
+MIB = 1 << 20
+
+
+def get_resident_fraction(rack, tenant):
+    [image] = json.loads(rack.run_command("images", "--json", tenant=tenant).stdout)
+    return image["resident_bytes"] / image["size_bytes"]
+
+
+def mount_evicted_image(rack, references):
+    """Mounts reference i on node i for tenant i, evicts all pages and returns the roots."""
+    roots = [rack.mount_image(reference, node=node, tenant=f"reader{node}")
+             for node, reference in enumerate(references)]
+    # A node copies the layer's table to its disk after the mount.
+    time.sleep(2)
+    evict_pages(rack, keeps_values=False)
+    return roots
+
+
+def start_reader(path):
+    return subprocess.Popen(["cat", path], stdout=subprocess.DEVNULL)
+
+
+@pytest.mark.deadline
+def test_evicted_layer_of_several_repositories_is_refetched_once(make_rack, registry):
+    rack, image = make_rack(3, "64MiB", None), build_image([{"data": generate_bytes(16 * MIB)}])
+    with SlowProxy(registry.port, 50 * MIB) as proxy:
+        roots = mount_evicted_image(rack, [registry.push_image(f"app{node}", image).replace(
+            registry.host, proxy.host) for node in range(3)])
+        registry.reset_counters()
+        readers = [start_reader(root / "data") for root in roots]
+        assert [reader.wait() for reader in readers] == [0, 0, 0]
+    assert registry.count_blob_bytes() < 1.5 * image.layer_bytes
+
+
+@pytest.mark.deadline
+@pytest.mark.parametrize("bytes_per_second", [4 << 10, 128 << 10], ids=["stalled", "slow"])
+def test_refetch_does_not_wait_for_another_tenants_registry(make_rack, registry, bytes_per_second):
+    rack, data = make_rack(2, "64MiB", None), generate_bytes(6 * MIB)
+    reference = registry.push_image("app", build_image([{"data": data}]))
+    with SlowProxy(registry.port, 500 * MIB) as proxy:
+        slow_root, root = mount_evicted_image(
+            rack, [reference.replace(registry.host, proxy.host), reference])
+        proxy.bytes_per_second, proxy.requests = bytes_per_second, []
+        slow_reader = start_reader(slow_root / "data")
+        wait_until(lambda: proxy.requests)
+        start_time = time.monotonic()
+        assert (root / "data").read_bytes() == data
+        # The timeout is 1 s. A takeover of the load lock would take 10 s.
+        assert time.monotonic() - start_time < 5
+        assert slow_reader.wait() == 0
+
+
+def test_evicted_page_of_small_gzip_members_refetches_one_span(make_rack, registry):
+    generator, member_bytes = random.Random(0), 65280
+    words = [generator.randbytes(32).hex().encode() for _ in range(100)]
+    archive = build_tar({"data": b"".join(generator.choices(words, k=40 * MIB // 64))})
+    blob = b"".join(zlib.compress(archive[offset:offset + member_bytes], 1, wbits=31)
+                    for offset in range(0, len(archive), member_bytes))
+    layer = replace(build_layer(archive), blob=blob, digest=compute_digest(blob), size=len(blob))
+    rack = make_rack(2, "64MiB", None)
+    root = rack.mount_image(registry.push_image("app", build_image([layer])))
+    evict_pages(rack, keeps_values=False)
+    registry.reset_counters()
+    subprocess.run(["dd", f"if={root}/data", "of=/dev/null", "bs=4K", "count=1", "skip=9000"])
+    assert wait_until(registry.count_blob_bytes) < layer.size / 2
+
+
+@pytest.mark.deadline
+@pytest.mark.parametrize("command, unread_mib, unread_image_count", [
+    ("mount", 96, 1),
+    ("mount", 24, 3),
+    ("run", 96, 1),
+    pytest.param("run", 24, 3, id="small_starts", marks=pytest.mark.xfail(
+        raises=AssertionError, strict=False,
+        reason="The load of a starting image of up to half of the pool counts as a use."))])
+def test_unread_pages_evict_no_running_image(make_rack, registry, command, unread_mib,
+                                             unread_image_count):
+    rack = make_rack(2, "64MiB", None)
+    running_image = push_shell_image(registry, {"data": generate_bytes(8 * MIB)})
+    unread_images = [
+        push_shell_image(registry, build_layer({"data": generate_bytes(unread_mib * MIB, seed)},
+                                               "none"), name=f"unread{seed}")
+        for seed in range(1, unread_image_count + 1)]
+    container = start_shell(rack, running_image, "cat /data >/dev/null; cat", tenant="first")
+    try:
+        wait_until(lambda: rack.get_metrics()["rackpool_image_protected_bytes"] > 8 * MIB)
+        assert get_resident_fraction(rack, "first") == 1
+        for image in unread_images:
+            if command == "mount":
+                rack.mount_image(image, node=1, tenant="second")
+            else:
+                run_shell(rack, image, "exit 0", node=1, tenant="second")
+        assert get_resident_fraction(rack, "first") > 0.9
+    finally:
+        container.communicate()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A node serves a spilled span only to readers of the same repository.")
+def test_frame_larger_than_the_pool_is_refetched_once_for_all_repositories(make_rack, registry):
+    rack = make_rack(2, "32MiB", None)
+    image = build_image([build_layer({"data": generate_bytes(40 * MIB)}, "zstd")])
+    roots = mount_evicted_image(rack, [registry.push_image(name, image) for name in ("a", "b")])
+    registry.reset_counters()
+    readers = [subprocess.Popen(["tail", "-c1", root / "data"], stdout=subprocess.DEVNULL)
+               for root in roots]
+    if [reader.wait() for reader in readers] != [0, 0]:
+        pytest.fail("a read of the evicted page failed")
+    assert registry.count_blob_bytes() < 1.5 * image.layer_bytes
