@@ -228,5 +228,11 @@ Result<std::optional<LoadLock>> try_acquire_marker(Session& session, Key key) {
       std::make_unique<detail::LoadLockState>(session, attempt.entry, nullptr));
 }
 
+Status run_with_pause_limit(Session& session, Duration max_pause,
+                            const std::function<Status(Session&)>& operation) {
+  const SectionStack::PacedCall call(Access::get_state(session).get_sections(), max_pause);
+  return operation(session);
+}
+
 }  // namespace page_cache
 }  // namespace rackpool

@@ -29,6 +29,11 @@ struct SingleFlight {
 [[nodiscard]] Status run_single_flight(const SessionRunner& run_in_session,
                                        const SingleFlight& flight);
 
+// Runs `operation`, whose calls on `session` together pause for a congested link at most once, for
+// at most `max_pause`.
+[[nodiscard]] Status run_with_pause_limit(Session& session, Duration max_pause,
+                                          const std::function<Status(Session&)>& operation);
+
 // Takes the load lock of `key`, if it is free, as a flag that a fence clears. Holding it costs no
 // round trips, and nobody may wait for it.
 [[nodiscard]] Result<std::optional<LoadLock>> try_acquire_marker(Session& session, Key key);

@@ -19,8 +19,24 @@ constexpr Duration kRejoinTimeout = 3s;
 constexpr Duration kMinRejoinTimeout = 1s;
 // Bounds how late a wait for a rejoin notices a stop request or its timeout.
 constexpr Duration kOpenSessionTimeout = 100ms;
+// Of all operations of one poll of a load lock, on a congested link.
+constexpr Duration kMaxPollPause = 1s;
 
 thread_local bool is_background_thread = false;
+// Set while the thread polls a load lock. Its operations do not pause beyond this time.
+thread_local std::optional<TimePoint> pause_deadline;
+
+// Sets `pause_deadline`, and restores it at the end of the scope.
+class PauseDeadlineScope {
+ public:
+  explicit PauseDeadlineScope(TimePoint deadline)
+      : previous_deadline_(std::exchange(pause_deadline, deadline)) {}
+  PauseDeadlineScope(const PauseDeadlineScope&) = delete;
+  ~PauseDeadlineScope() { pause_deadline = previous_deadline_; }
+
+ private:
+  const std::optional<TimePoint> previous_deadline_;
+};
 
 bool is_fence_error(const Status& status) {
   return has_error(status, ErrorCode::fenced) || has_error(status, ErrorCode::outcome_unknown) ||
@@ -63,7 +79,9 @@ Status PoolAccess::run_in_session(const Operation& operation, Duration open_time
     session = std::move(*opened);
     properties_ = page_cache::get_pool_properties(*session);
   }
-  Status status = operation(*session);
+  Status status = pause_deadline ? page_cache::run_with_pause_limit(
+                                       *session, *pause_deadline - start_time, operation)
+                                 : operation(*session);
   const std::lock_guard lock(mutex_);
   if (is_fence_error(status)) {
     record_fence(start_time);
@@ -214,14 +232,28 @@ Status PoolAccess::run_single_flight(const SingleFlight& flight) {
     has_pool = has_run;
     return has_pool ? Status{} : make_error(ErrorCode::unavailable);
   };
+  // A takeover needs several polls within both timeouts. A poll begins with `on_wait`, so a caller
+  // that gets the lock at once does not pause in `is_loaded` while others wait for it.
+  const Duration max_pause =
+      std::min({flight.timeout / 4, flight.stall_timeout / 4, kMaxPollPause});
+  TimePoint poll_deadline = std::chrono::steady_clock::now();
+  const auto begin_poll = [&](Duration stall_duration) {
+    poll_deadline = std::chrono::steady_clock::now() + max_pause;
+    const PauseDeadlineScope scope(poll_deadline);
+    return flight.on_wait ? flight.on_wait(stall_duration) : Status{};
+  };
+  const auto check_loaded = [&] {
+    const PauseDeadlineScope scope(poll_deadline);
+    return flight.is_loaded();
+  };
   Status status = page_cache::run_single_flight(
       poll_lock,
       {.key = make_shared_key(flight.name),
-       .is_loaded = flight.is_loaded,
+       .is_loaded = check_loaded,
        .load = [&](LoadLock lock) { return flight.load([&] { lock.report_progress(); }); },
        .timeout = flight.timeout,
        .stall_timeout = flight.stall_timeout,
-       .on_wait = flight.on_wait,
+       .on_wait = begin_poll,
        .has_partial_results = flight.has_partial_results});
   if (has_pool) return status;
   RACKPOOL_ASSIGN(is_loaded, flight.is_loaded());
