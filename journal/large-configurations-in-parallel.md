@@ -11,5 +11,4 @@ the trim, the peak was still twice that of one pull. With 3 MiB, eight pulls now
 
 **Test.** `test_large_configurations_do_not_multiply_the_nodes_memory`.
 
-**Cost, and still open.** Pulls with such documents wait for each other, across tenants, and a cancelled one is still
-parsed. Each waiting pull holds its text. Charging the tenant before the download would fix these.
+**Cost.** Pulls with such documents [waited for each other](large-documents-waited-across-tenants.md).

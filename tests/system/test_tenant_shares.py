@@ -6,10 +6,10 @@ import subprocess
 import pytest
 
 from container_fixtures import create_registry, requires_containers  # noqa: F401
-from image_builder import build_image
-from rack_driver import EXIT_FULL, Rack
+from image_builder import build_image, replace_config
+from rack_driver import EXIT_FULL, Rack, wait_until
 from stored_files import Machine
-from test_blocked_reads import MIB, build_sparse_layer
+from test_blocked_reads import MIB, build_sparse_layer, provide_processes  # noqa: F401
 
 pytestmark = requires_containers
 
@@ -78,3 +78,21 @@ def test_mounts_of_one_tenant_use_at_most_half_of_mount_max(create_rack, registr
     finally:
         rack.run_command("down", reap_timeout=0, check=False)
         machine.close()
+
+
+@pytest.mark.deadline
+def test_large_configuration_does_not_wait_for_another_tenant(make_rack, registry, start_process):
+    def push_padded_images(name, padding, count):
+        image = replace_config(build_image([{"file": b"text"}]), b'"rootfs"',
+                               b'"padding": ' + padding + b', "rootfs"')
+        return [registry.push_image(f"{name}:{index}", image) for index in range(count)]
+
+    rack = make_rack(1, "32MiB", None)
+    [reference] = push_padded_images("second", b'"%s"' % (b"x" * (520 << 10)), 1)
+    references = push_padded_images("first", b"[" + b"{}," * MIB + b"0]", 16)
+    registry.reset_counters()
+    pulls = [start_process(rack.build_command("pull", "-q", other, tenant="first"))
+             for other in references]
+    wait_until(lambda: sum("/blobs/" in request.path for request in registry.list_requests()) >= 16)
+    rack.run_command("pull", "-q", reference, tenant="second")
+    assert sum(pull.poll() is None for pull in pulls) >= 4

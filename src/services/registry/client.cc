@@ -4,6 +4,7 @@
 #include "core/base/runtime.h"
 #include "core/base/waiting.h"
 #include "services/registry/endpoint_client.h"
+#include "services/registry/parse_limiter.h"
 #include "services/registry/stalled_endpoints.h"
 
 namespace rackpool::registry {
@@ -273,19 +274,23 @@ struct Client::State {
     return document;
   }
 
+  Result<Manifest> parse_manifest_with_permit(std::string_view text, const std::string& tenant,
+                                              const std::stop_token& stop_token) {
+    return parse_limiter.run_parser(tenant, text.size(), stop_token,
+                                    [&] { return parse_manifest(text, options.platform); });
+  }
+
   // Without `descriptor`, fetches the tag of `reference`.
-  Result<Document> fetch_manifest_document(const Reference& reference,
-                                           const std::optional<Descriptor>& descriptor,
-                                           const Keychain& keychain,
-                                           const std::stop_token& stop_token,
-                                           const DocumentCache* cache = nullptr,
-                                           bool is_root = false) {
+  Result<Document> fetch_manifest_document(
+      const Reference& reference, const std::optional<Descriptor>& descriptor,
+      const Keychain& keychain, const std::stop_token& stop_token, const std::string& tenant,
+      const DocumentCache* cache = nullptr, bool is_root = false) {
     const std::string name = descriptor ? descriptor->digest.to_string() : reference.tag;
     DocumentDownload::Options limits{std::string(kManifestTypes), kMaxManifestBytes};
     // No digest distinguishes the manifest of a tag from an error page with status 200.
     if (!descriptor) {
-      limits.check_text = [this](std::string_view text) -> Status {
-        const auto manifest = parse_manifest(text, options.platform);
+      limits.check_text = [&](std::string_view text) -> Status {
+        const auto manifest = parse_manifest_with_permit(text, tenant, stop_token);
         if (manifest || has_error(manifest, ErrorCode::not_found)) return {};
         return tl::unexpected(manifest.error());
       };
@@ -320,13 +325,14 @@ struct Client::State {
 
   // Follows indexes down to the platform's manifest, and stores its digest in `image`.
   Result<Manifest> fetch_manifest(ResolvedImage& image, const Keychain& keychain,
-                                  const std::stop_token& stop_token, const DocumentCache* cache) {
+                                  const std::stop_token& stop_token, const DocumentCache* cache,
+                                  const std::string& tenant) {
     std::optional<Descriptor> descriptor = get_root_descriptor(image.reference);
     for (std::size_t depth = 0; depth <= kMaxIndexDepth; ++depth) {
-      RACKPOOL_ASSIGN(document, fetch_manifest_document(image.reference, descriptor, keychain,
-                                                        stop_token, cache,
-                                                        /*is_root=*/depth == 0));
-      auto manifest = parse_manifest(document.text, options.platform);
+      RACKPOOL_ASSIGN(document,
+                      fetch_manifest_document(image.reference, descriptor, keychain, stop_token,
+                                              tenant, cache, /*is_root=*/depth == 0));
+      auto manifest = parse_manifest_with_permit(document.text, tenant, stop_token);
       if (!manifest) return reject_image(image, manifest.error());
       if (depth == 0) {
         image.resolved_digest = document.digest;
@@ -351,6 +357,7 @@ struct Client::State {
   HttpTransport transport{options};
   EndpointClient endpoint_client{options, transport};
   StalledEndpoints stalled_endpoints{4 * options.stall_timeout};
+  ParseLimiter parse_limiter;
   std::atomic<std::uint64_t> blob_bytes{0};
   std::atomic<std::uint64_t> metadata_bytes{0};
   std::atomic<std::uint64_t> retry_count{0};
@@ -364,14 +371,15 @@ Client& Client::operator=(Client&&) noexcept = default;
 
 Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Keychain& keychain,
                                             const std::stop_token& stop_token,
-                                            const DocumentCache* cache) {
+                                            const DocumentCache* cache, const std::string& tenant) {
   ResolvedImage image{.reference = reference};
-  RACKPOOL_ASSIGN(manifest, state_->fetch_manifest(image, keychain, stop_token, cache));
+  RACKPOOL_ASSIGN(manifest, state_->fetch_manifest(image, keychain, stop_token, cache, tenant));
   image.config_digest = manifest.config.digest;
   RACKPOOL_ASSIGN(document, state_->fetch_document(
                                 reference, keychain, "blobs/" + image.config_digest.to_string(),
                                 manifest.config, {"*/*", kMaxConfigBytes}, stop_token, cache));
-  auto config = parse_image_config(document.text);
+  auto config = state_->parse_limiter.run_parser(tenant, document.text.size(), stop_token,
+                                                 [&] { return parse_image_config(document.text); });
   if (!config) return State::reject_image(image, config.error());
   // Some tools give layers a wrong media type. Docker accepts that, although containerd does not.
   if (config->diff_ids.size() == manifest.listed_blobs.size())
@@ -392,13 +400,13 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
 
 Result<ContentDigest> Client::find_manifest(const Reference& index,
                                             const ContentDigest& config_digest,
-                                            const Keychain& keychain) {
+                                            const Keychain& keychain, const std::string& tenant) {
   constexpr std::size_t kMaxFetchCount = 16;
   std::vector descriptors{get_root_descriptor(index)};
   for (std::size_t next = 0; next < std::min(descriptors.size(), kMaxFetchCount); ++next) {
-    RACKPOOL_ASSIGN(document,
-                    state_->fetch_manifest_document(index, descriptors[next], keychain, {}));
-    RACKPOOL_ASSIGN(manifest, parse_manifest(document.text, state_->options.platform));
+    RACKPOOL_ASSIGN(
+        document, state_->fetch_manifest_document(index, descriptors[next], keychain, {}, tenant));
+    RACKPOOL_ASSIGN(manifest, state_->parse_manifest_with_permit(document.text, tenant, {}));
     if (manifest.config.digest == config_digest) return document.digest;
     descriptors.insert(descriptors.end(), manifest.candidates.begin(), manifest.candidates.end());
   }

@@ -73,17 +73,19 @@ class Client {
 
   // Asks the registry for the manifest on every call, with a new token, which proves current
   // access to it. With `cache`, a repeated call sends HEAD, which pull quotas do not count, and
-  // only the documents that the cache lacks are downloaded.
+  // only the documents that the cache lacks are downloaded. `tenant` is that of ParseLimiter.
   [[nodiscard]] Result<ResolvedImage> resolve_image(const Reference& reference,
                                                     const Keychain& keychain,
                                                     const std::stop_token& stop_token = {},
-                                                    const DocumentCache* cache = nullptr);
+                                                    const DocumentCache* cache = nullptr,
+                                                    const std::string& tenant = {});
 
   // Returns the digest of the manifest under `index` that has the configuration `config_digest`.
   // Clients may prefer different manifests among those that suit the platform.
   [[nodiscard]] Result<ContentDigest> find_manifest(const Reference& index,
                                                     const ContentDigest& config_digest,
-                                                    const Keychain& keychain);
+                                                    const Keychain& keychain,
+                                                    const std::string& tenant = {});
 
   // Delivers exactly `blob.size` bytes or fails. The caller verifies the digest, so that it can
   // hash on another thread. Without `retries_mirrors`, a mirror's transient failure is an

@@ -1,10 +1,7 @@
 #include "services/registry/manifest.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 #include <map>
-#include <mutex>
 #include <set>
 #include <utility>
 
@@ -164,29 +161,9 @@ Result<std::vector<std::string>> get_string_list(const Json& object, std::string
   return strings;
 }
 
-// A parsed document takes up to 80 times the memory of its text, so the process parses one large
-// document at a time. Ordinary ones never wait.
-class LargeDocumentLock {
- public:
-  explicit LargeDocumentLock(std::string_view text) {
-    static std::mutex mutex;
-    if (text.size() > kMaxSmallDocumentBytes) lock_ = std::unique_lock(mutex);
-  }
-  // Otherwise the arena of each thread keeps the pages of its document.
-  ~LargeDocumentLock() {
-    if (lock_) ::malloc_trim(0);
-  }
-
- private:
-  static constexpr std::size_t kMaxSmallDocumentBytes = 512 << 10;
-
-  std::unique_lock<std::mutex> lock_;
-};
-
 }  // namespace
 
 Result<Manifest> parse_manifest(std::string_view text, const Platform& platform) {
-  const LargeDocumentLock lock(text);
   RACKPOOL_ASSIGN(document, parse_json_object(text, "the manifest"));
   const Json& entries = get_member(document, "manifests");
   if (!get_member(document, "fsLayers").is_null() ||
@@ -210,7 +187,6 @@ Result<Manifest> parse_manifest(std::string_view text, const Platform& platform)
 }
 
 Result<ImageConfig> parse_image_config(std::string_view text) {
-  const LargeDocumentLock lock(text);
   RACKPOOL_ASSIGN(document, parse_json_object(text, "the image configuration"));
   ImageConfig config;
   // containerd reuses any local snapshot whose diffIDs it reads here, so RackPool must read and

@@ -229,7 +229,7 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   if (image_id != pull->image->config_digest) {
     RACKPOOL_ASSIGN(manifest_digest,
                     refuse_on_error(registry_client_.find_manifest(
-                        {reference.repository, "", digest}, image_id, pull->keychain)));
+                        {reference.repository, "", digest}, image_id, pull->keychain, tenant)));
     pull = puller_.pull_image(tenant, is_for_namespace, {reference.repository, "", manifest_digest},
                               credentials, context);
     RACKPOOL_TRY(refuse_on_error(pull->image));

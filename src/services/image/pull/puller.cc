@@ -142,7 +142,8 @@ Result<registry::ResolvedImage> Puller::resolve_image(const PullRequest& request
     const auto cache = make_document_cache(context_.pool, repository,
                                            context_.client.describe_endpoints(repository.registry),
                                            request.tenant);
-    return context_.client.resolve_image(request.reference, request.keychain, stop_token, &cache);
+    return context_.client.resolve_image(request.reference, request.keychain, stop_token, &cache,
+                                         request.tenant);
   });
 }
 
