@@ -8,10 +8,6 @@
 
 **Fix.** Inherited layers get the 5 minutes of an expected overlay.
 
-**What remains.** A restart removes id-mapped mounts, so a start in a user namespace that spans it fails
-(`test_id_mapped_layers_of_a_start_outlast_a_restart_of_the_node`). Their names do not say which layer they hold, and a kept
-one could be the last mount of a layer that the node no longer serves.
-
 **Test.** `test_layers_of_a_slow_start_outlast_a_restart_of_the_node`.
 
 **Cost.** After a restart, unused layers stay in the host's namespace 5 minutes longer.

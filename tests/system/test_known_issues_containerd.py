@@ -12,10 +12,7 @@ from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, start_shell)
 from containerd_driver import NODE_NAMESPACE, Pod
 from containerd_fixtures import POOL_LAYERS, start_cluster  # noqa: F401
-from image_builder import Entry
 from rack_driver import EXIT_USAGE, list_processes
-from test_layer_mounts import ID_MAP_LABELS, unpack_image
-from test_snapshot_service import connect_snapshot_service  # noqa: F401
 
 pytestmark = requires_containers
 
@@ -63,16 +60,6 @@ def test_merged_config_runs_a_runtime_with_its_own_snapshotter(cluster):
     containerd.run_pod()
     assert rack.get_metrics()[POOL_LAYERS] == 1
     assert get_rpc_error(run_pod, containerd, "default", runtime_handler="other") is None
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="A restarted node removes all id-mapped mounts.")
-def test_id_mapped_layers_of_a_start_outlast_a_restart_of_the_node(snapshots, registry):
-    parent = unpack_image(snapshots, registry, [Entry("file")])
-    mount = snapshots.get_mount("Prepare", "container", parent, **ID_MAP_LABELS)
-    snapshots.restart_node()
-    assert "container" in snapshots.list_snapshots()
-    assert all(map(os.path.isdir, mount.options[-1].removeprefix("lowerdir=").split(":")))
 
 
 def list_file_with_du(root):

@@ -276,6 +276,34 @@ def test_user_namespace_gets_id_mapped_layers_without_a_copy(snapshots, registry
     wait_until(lambda: not any("/layers/m" in path for path in list_host_mounts(snapshots.rack)))
 
 
+def test_id_mapped_layers_of_a_start_outlast_a_restart_of_the_node(snapshots, registry, tmp_path):
+    parent = unpack_image(snapshots, registry, [Entry("file", DATA)])
+    with mount_snapshot(snapshots.get_mount("Prepare", "a", parent), tmp_path / "root") as root:
+        (root / "local").touch()
+    snapshots.commit_snapshot("local", "a")
+    mount = snapshots.get_mount("Prepare", "container", "local", **ID_MAP_LABELS)
+    snapshots.restart_node()
+    assert "container" in snapshots.list_snapshots()
+    with mount_snapshot(mount, tmp_path / "root") as root:
+        assert get_owner(root / "file") == get_owner(root / "local") == (100000, 300000)
+        assert (root / "file").read_bytes() == DATA
+
+
+def test_reused_snapshot_id_gets_no_inherited_id_mapped_layer(snapshots, tmp_path):
+    for name in ("first", "second"):
+        Path(snapshots.get_mount("Prepare", f"{name}-key").source, name).touch()
+        snapshots.commit_snapshot(name, f"{name}-key")
+    snapshots.get_mount("Prepare", "removed", "first", **ID_MAP_LABELS)
+    # The state after a kill between the snapshot's removal and its asynchronous unmount.
+    snapshot_id = max(int(path.name) for path in snapshots.directory.glob("data/*"))
+    (snapshots.directory / f"records/{snapshot_id}").unlink()
+    subprocess.run(["rm", "-r", snapshots.directory / f"data/{snapshot_id}"], check=True)
+    snapshots.restart_node()
+    mount = snapshots.get_mount("Prepare", "container", "second", **ID_MAP_LABELS)
+    with mount_snapshot(mount, tmp_path / "root") as root:
+        assert os.listdir(root) == ["second"]
+
+
 def test_ids_are_not_mapped_twice_or_by_an_images_annotations(snapshots, tmp_path):
     layer = snapshots.get_mount("Prepare", "a", **ID_MAP_LABELS, **{TARGET_LABEL: "x"})
     assert get_owner(Path(layer.source)) == (0, 0)

@@ -35,7 +35,9 @@ constexpr auto kUnmountTimeout = std::chrono::seconds(2);
 constexpr Duration kMaxRestoreDelay = std::chrono::seconds(30);
 
 // Starts the names of the owner's id-mapped mounts in the layers directory.
-std::string get_mapped_prefix(std::uint64_t owner_id) { return concatenate('m', owner_id, '-'); }
+std::string get_mapped_prefix(std::uint64_t owner_id) {
+  return concatenate(kMappedLayerPrefix, owner_id, '-');
+}
 
 }  // namespace
 
@@ -174,6 +176,20 @@ class MountServer::State {
     std::vector<std::string> paths = list_mount_points(options_.directory);
     std::erase_if(paths, [&](const auto& path) { return !path.starts_with(prefix.native()); });
     start_unmount(std::move(paths));
+  }
+
+  Status unmap_other_owners(const std::set<std::uint64_t>& owner_ids) {
+    std::set<std::string> prefixes;
+    for (const std::uint64_t owner_id : owner_ids) prefixes.insert(get_mapped_prefix(owner_id));
+    const std::scoped_lock lock(mutex_);
+    std::vector<std::string> paths = list_mount_points(options_.directory);
+    std::erase_if(paths, [&](const fs::path& path) {
+      const std::string name = path.filename();
+      return !name.starts_with(kMappedLayerPrefix) ||
+             prefixes.contains(name.substr(0, name.find('-') + 1));
+    });
+    for (const fs::path path : paths) host_layers_.forget_layer(path.filename());
+    return paths.empty() ? Status{} : helper_.run_mode(kUnmountArgument, std::move(paths));
   }
 
   MountCounters get_counters() const {
@@ -477,10 +493,18 @@ class MountServer::State {
   // Unmounts what an earlier server has left for trees that are not attached now.
   Status unmount_unused_paths() {
     std::set<std::string> used_names;
+    // A snapshot's next overlay gets no layer of a retired tree.
+    std::set<std::string> current_names;
     for (const auto& [key, attachment] : attachments_) {
+      if (!attachment.tree->is_retired)
+        current_names.insert(attachment.lower_names.begin(), attachment.lower_names.end());
       used_names.insert(attachment.layout.name);
       used_names.insert(attachment.lower_names.begin(), attachment.lower_names.end());
     }
+    // containerd may be about to mount an overlay of these.
+    for (std::string& name :
+         list_used_mapped_layers(options_.directory / kLayersName, current_names))
+      used_names.insert(std::move(name));
     for (const std::string& name : used_names) {
       if (is_mount_root(options_.directory / kLayersName / name))
         host_layers_.record_inherited_layer(name);
@@ -609,6 +633,10 @@ Status MountServer::map_ids(std::uint64_t owner_id, const IdMap& users, const Id
 }
 
 void MountServer::unmap_ids(std::uint64_t owner_id) { state_->unmap_ids(owner_id); }
+
+Status MountServer::unmap_other_owners(const std::set<std::uint64_t>& owner_ids) {
+  return state_->unmap_other_owners(owner_ids);
+}
 
 MountCounters MountServer::get_counters() const { return state_->get_counters(); }
 

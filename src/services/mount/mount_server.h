@@ -103,11 +103,14 @@ class MountServer {
   void cancel_idle_timeout(const TreeKey& key);
 
   // Replaces each of `layer_paths` with an id-mapped mount of it. Idempotent for one `owner_id`.
-  // The mounts expire like those of layers, or end with `unmap_ids` or the next server. An overlay
+  // The mounts expire like those of layers, or end with `unmap_ids`. An overlay
   // of them is independent of that.
   [[nodiscard]] Status map_ids(std::uint64_t owner_id, const IdMap& users, const IdMap& groups,
                                std::span<std::filesystem::path> layer_paths);
   void unmap_ids(std::uint64_t owner_id);
+  // Removes the id-mapped mounts that an earlier server has left for any owner but `owner_ids`, so
+  // that its id can be reused.
+  [[nodiscard]] Status unmap_other_owners(const std::set<std::uint64_t>& owner_ids);
 
   [[nodiscard]] MountCounters get_counters() const;
 

@@ -172,6 +172,7 @@ Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open_store(const fs::path&
     store->unowned_ids_.erase(id);
     for (Record& record : *records) store->insert_record(std::move(record));
   }
+  RACKPOOL_TRY(mount_server.unmap_other_owners({record_ids.begin(), record_ids.end()}));
   store->first_new_id_ = store->next_id_;
   return store;
 }

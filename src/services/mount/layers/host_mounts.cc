@@ -1,14 +1,17 @@
 #include "services/mount/layers/host_mounts.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <set>
 
 #include "core/base/errors.h"
+#include "services/mount/layers/layer_mounts.h"
 
 namespace rackpool::mount {
 namespace {
@@ -79,6 +82,24 @@ Status copy_mounts_to_host(const MountNamespaces& namespaces, const fs::path& di
     ::rmdir(path.c_str());
   }
   return status;
+}
+
+std::vector<std::string> list_used_mapped_layers(const fs::path& layers_directory,
+                                                 const std::set<std::string>& used_names) {
+  std::set<dev_t> used_devices;
+  for (const std::string& name : used_names)
+    used_devices.insert(get_device(layers_directory / name));
+  std::vector<std::string> names;
+  std::error_code error;
+  for (const fs::path& path : fs::directory_iterator(layers_directory, error)) {
+    struct statfs file_system{};
+    if (path.filename().native().starts_with(kMappedLayerPrefix) && is_mount_root(path) &&
+        ::statfs(path.c_str(), &file_system) == 0 &&
+        (file_system.f_type != EROFS_SUPER_MAGIC_V1 || used_devices.contains(get_device(path)))) {
+      names.push_back(path.filename());
+    }
+  }
+  return names;
 }
 
 void HostLayers::record_inherited_layer(const std::string& name) {

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
@@ -14,12 +15,20 @@
 
 namespace rackpool::mount {
 
+// Starts the name of each id-mapped mount in the layers directory.
+inline constexpr char kMappedLayerPrefix = 'm';
+
 // Mounts "/`subdirectory`/NAME" of `namespaces.layers` on "`directory`/`subdirectory`/NAME", for
 // each of `names` at which the host has any other file system.
 [[nodiscard]] Status copy_mounts_to_host(const MountNamespaces& namespaces,
                                          const std::filesystem::path& directory,
                                          const char* subdirectory,
                                          std::span<const std::string> names);
+
+// Returns the names of the id-mapped mounts in `layers_directory` that show a local layer or one of
+// the mounts `used_names`. Any other may be the last mount of a layer that is no longer served.
+[[nodiscard]] std::vector<std::string> list_used_mapped_layers(
+    const std::filesystem::path& layers_directory, const std::set<std::string>& used_names);
 
 // When each mount in the host's layers directory was last handed out. Not thread-safe.
 class HostLayers {
