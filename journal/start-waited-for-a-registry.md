@@ -14,8 +14,4 @@ down first starts and not help after damage. Listening first would leave every o
 
 **Test.** `test_node_serves_values_while_the_registry_of_a_mount_stalls`.
 
-**Still open.** If the keeper has survived and tables are lost from both the disk and the pool, the start still waits
-for the registry: running containers have requests in flight, which would otherwise fail. It also waits for
-an image that has only the tables of version 0.1.0, because their ACLs may be wrong.
-
 **Cost.** A path of `rackpool mount` whose download takes over 3 s is empty for that long after the node has started.

@@ -13,13 +13,14 @@ pytestmark = requires_containers
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Beside a keeper, a node downloads lost tables before it listens.")
-def test_node_with_a_keeper_serves_values_while_a_registry_stalls(make_rack, registry,
-                                                                  start_process):
+                   reason="A node downloads a retired tree's lost tables before it listens.")
+def test_upgraded_node_serves_values_while_a_registry_stalls(make_rack, registry, start_process):
     rack = make_rack(2, "32MiB")
     rack.mount_image(registry.push_image("app", build_image([{"file": b"contents"}])))
     rack.inject_fault("kill", 0)
     delete_tables(rack)
+    # Releases up to 0.2.0 did not write this file.
+    next(rack.directory.glob("nodes/0/*/trees/*/current")).unlink()
     registry.stop_server()
     with socket.create_server(("127.0.0.1", registry.port)):
         restart = start_process(rack.build_command("fault", "restart", node=0))

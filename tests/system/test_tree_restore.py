@@ -4,11 +4,13 @@ import ctypes
 import hashlib
 import os
 import signal
+import socket
 import time
 
 import pytest
 
-from container_fixtures import create_registry, evict_pages, requires_containers  # noqa: F401
+from container_fixtures import (  # noqa: F401
+    create_registry, evict_pages, push_shell_image, requires_containers, start_shell)
 from image_builder import build_image
 from rack_driver import wait_until
 from registry_fixtures import Registry
@@ -130,6 +132,57 @@ def test_blocked_credential_helper_delays_a_restore_but_no_start(make_rack, tmp_
         (tmp_path / "next.json").rename(reply_file)
         wait_until((root / "file").exists, timeout_s=20)
         assert (root / "file").read_bytes() == b"contents"
+
+
+@pytest.mark.deadline
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_node_with_a_keeper_starts_while_a_registry_stalls(make_rack, registry, tmp_path,
+                                                           restart_count):
+    # The pending download retries until the registry listens again.
+    config = tmp_path / "rackpool.toml"
+    config.write_text("[registry]\nmax_attempts = 20\n")
+    rack, contents = make_rack(2, "64MiB", config=config), b"contents" * 100_000
+    other_root = rack.mount_image(registry.push_image("other", build_image([{"other": b"text"}])))
+    other_tables = {path: path.read_bytes()
+                    for path in (rack.directory / "nodes/0/images/tables").iterdir()}
+    container = start_shell(rack, push_shell_image(registry, {"data": contents}),
+                            "read line; sha256sum /data")
+    try:
+        rack.inject_fault("kill", 0)
+        delete_tables(rack)
+        for path, table in other_tables.items():
+            path.write_bytes(table)
+        os.write(container.stdin.fileno(), b"\n")
+        registry.stop_server()
+        with socket.create_server(("127.0.0.1", registry.port)):
+            for _ in range(restart_count):
+                start_time = time.monotonic()
+                rack.inject_fault("restart", 0)
+                rack.put_value("key", b"value", node=0)
+                assert os.listdir(other_root) == ["other"]
+                assert time.monotonic() - start_time < 15, "the start waited for stall_timeout"
+        registry.start_server()
+        assert hashlib.sha256(contents).hexdigest() in str(container.communicate(timeout=60)[0])
+    finally:
+        container.kill()
+        container.wait()
+
+
+def test_kept_mount_is_readable_after_a_failed_background_restore(make_rack, registry):
+    rack = make_rack(2, "32MiB")
+    root = rack.mount_image(registry.push_image("app", build_image([{"file": b"contents" * 999}])))
+    with open(root / "file", "rb", buffering=0) as file:
+        rack.inject_fault("kill", 0)
+        delete_tables(rack)
+        registry.stop_server()
+        with socket.create_server(("127.0.0.1", registry.port)):
+            rack.inject_fault("restart", 0)
+            wait_until(lambda: "cannot restore tree" in rack.read_log(0))
+        with pytest.raises(OSError):
+            file.read(8)
+        registry.start_server()
+        assert rack.mount_image(f"{registry.host}/app") == root
+        assert file.read(8) == b"contents"
 
 
 def test_outdated_table_serves_a_tree_only_while_the_kernel_has_it_mounted(make_rack, registry):

@@ -24,11 +24,14 @@ FileSystem& get_file_system(fuse_req_t request) {
   return *static_cast<FileSystem*>(::fuse_req_userdata(request));
 }
 
+std::uint64_t get_layer_number(fuse_ino_t inode_number) {
+  return inode_number & ~(kRelocatedFlag | kTwoDeviceFlag);
+}
+
 // Replies with `error_number` and returns null if the layer is not served.
 std::shared_ptr<const ServedLayer> find_layer(fuse_req_t request, std::uint64_t number,
                                               int error_number) {
-  auto layer =
-      get_file_system(request).layers.find_layer(number & ~(kRelocatedFlag | kTwoDeviceFlag));
+  auto layer = get_file_system(request).layers.find_layer(get_layer_number(number));
   if (!layer) ::fuse_reply_err(request, error_number);
   return layer;
 }
@@ -111,6 +114,12 @@ struct LayerRead {
   std::uint64_t relocation_offset = 0;
   TimePoint arrival_time = std::chrono::steady_clock::now();
 
+  // Converts `offset` from that of the file `inode_number`. Requires `layer`.
+  void remove_relocation(fuse_ino_t inode_number) {
+    relocation_offset = get_relocation_offset(inode_number, *layer);
+    if (offset >= relocation_offset) offset -= relocation_offset;
+  }
+
   // The bytes are valid until the thread's next call.
   [[nodiscard]] MutableBytes get_buffer() const {
     struct alignas(kBlockBytes) Buffer : std::array<std::byte, kMaxReadBytes> {};
@@ -190,6 +199,24 @@ void defer_read(FileSystem& file_system, const LayerRead& read) {
                                      });
 }
 
+// `read` has no layer yet.
+void defer_until_restored(FileSystem& file_system, LayerRead read, fuse_ino_t inode_number) {
+  const std::uint64_t number = get_layer_number(inode_number);
+  const std::thread::id handler_thread = std::this_thread::get_id();
+  file_system.channel->defer_request({"", number}, [=, &file_system](bool is_dropped) mutable {
+    // At the thread limit this runs in the handler, for which the restore itself may be waiting.
+    if (!is_dropped && std::this_thread::get_id() != handler_thread)
+      read.layer = file_system.layers.wait_for_layer(number);
+    if (!read.layer) {
+      ::fuse_reply_err(read.request, EIO);
+      return;
+    }
+    read.remove_relocation(inode_number);
+    read.arrival_time = std::chrono::steady_clock::now();
+    read_blocking(file_system, read, find_reading_user(file_system, read));
+  });
+}
+
 // Reads ahead of a program's miss, and records both for the trace of its container.
 void observe_miss(FileSystem& file_system, const LayerRead& read) {
   const std::uint32_t first_block = read.offset / kBlockBytes;
@@ -213,16 +240,19 @@ void observe_miss(FileSystem& file_system, const LayerRead& read) {
 void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, off_t offset,
                  fuse_file_info* /*file*/) {
   const pid_t thread_id = ::fuse_req_ctx(request)->pid;
+  FileSystem& file_system = get_file_system(request);
   LayerRead read{request,
-                 find_layer(request, inode_number, ESTALE),
+                 file_system.layers.find_layer(get_layer_number(inode_number)),
                  static_cast<std::uint64_t>(offset),
                  size,
                  thread_id,
                  (inode_number & kTwoDeviceFlag) != 0};
+  if (!read.layer && file_system.layers.is_layer_expected(get_layer_number(inode_number)))
+    return defer_until_restored(file_system, read, inode_number);
+  // The restore may have ended since the first lookup.
+  if (!read.layer) read.layer = find_layer(request, inode_number, ESTALE);
   if (!read.layer) return;
-  read.relocation_offset = get_relocation_offset(inode_number, *read.layer);
-  if (read.offset >= read.relocation_offset) read.offset -= read.relocation_offset;
-  FileSystem& file_system = get_file_system(request);
+  read.remove_relocation(inode_number);
   if (size >= kLongReadBytes) file_system.channel->request_worker();
   const LayerUser& any_user = read.layer->get_any_user();
   const MutableBytes buffer = read.get_buffer();

@@ -55,21 +55,22 @@ class MountServer::State {
     // Requests that were in flight name layers by number, so these are served before the mount is
     // resumed. The other trees need new numbers, which only the mount can allocate.
     for (Tree& tree : restored.numbered_trees) insert_tree(std::move(tree));
+    kept_layers_ = std::move(restored.kept_layers);
+    std::map<std::uint64_t, std::shared_ptr<const void>> read_barriers;
+    for (const auto& [number, entries] : kept_layers_) read_barriers[number] = block_reads(entries);
     RACKPOOL_TRY(start_serving());
     RACKPOOL_TRY(unmount_unused_paths());
     for (Tree& tree : restored.unnumbered_trees) {
       RACKPOOL_TRY(assign_layer_numbers(tree));
       restore_root(insert_tree(std::move(tree)));
     }
-    for (auto& [key, attachment] : attachments_) {
-      attachment.expiry_time = Clock::now() + kContainerStartTimeout;
-      attachment.was_layer_cold.emplace(attachment.tree->layer_numbers.size(), false);
-    }
+    for (auto& [key, attachment] : attachments_) mark_inherited(attachment);
     pending_numbers_ = std::move(restored.pending_numbers);
     for (const auto& [key, number] : pending_numbers_) {
       // At the thread limit, the tree waits for `attach` or the next server.
-      std::ignore = start_thread(restore_threads_.emplace_back(),
-                                 std::bind_front(&State::run_restore, this, key));
+      std::ignore = start_thread(
+          restore_threads_.emplace_back(),
+          std::bind_front(&State::run_restore, this, key, std::move(read_barriers[number])));
     }
     return {};
   }
@@ -225,6 +226,58 @@ class MountServer::State {
   };
   using Entry = std::map<TreeKey, Attachment>::iterator;
 
+  // While the result exists, reads wait for those of `entries` that are not served.
+  std::shared_ptr<const void> block_reads(const std::vector<LayerEntry>& entries) {
+    for (const LayerEntry& entry : entries) file_system_.layers.begin_restore(entry.number);
+    return {nullptr, [this, entries](const void*) {
+              for (const LayerEntry& entry : entries) file_system_.layers.end_restore(entry.number);
+            }};
+  }
+
+  bool is_layer_kept(std::uint64_t number) const {
+    return std::ranges::any_of(kept_layers_, [&](const auto& tree) {
+      return std::ranges::count(tree.second, number, &LayerEntry::number) != 0;
+    });
+  }
+
+  // Returns false unless the kept mounts of `tree` are those of its layers.
+  bool adopt_kept_layers(Tree& tree) {
+    const auto kept = kept_layers_.find(tree.number);
+    const image::FileTree& files = tree.chain.get_tree();
+    const std::vector<std::uint32_t> indexes = files.list_mounted_layers();
+    const auto is_same_layer = [&](std::uint32_t index, const LayerEntry& entry) {
+      const image::Digest& identity = files.layers[index].get_identity();
+      const auto served = file_system_.layers.find_layer(entry.number);
+      return identity.to_hex() == entry.identity &&
+             (!served || served->get_tree().get_identity() == identity);
+    };
+    if (kept == kept_layers_.end() || !std::ranges::equal(indexes, kept->second, is_same_layer))
+      return false;
+    tree.layer_numbers.resize(files.layers.size());
+    for (auto entry = kept->second.begin(); const std::uint32_t index : indexes)
+      tree.layer_numbers[index] = entry++->number;
+    kept_layers_.erase(kept);
+    return true;
+  }
+
+  // Returns the paths of the tree's kept mounts that no other tree needs.
+  std::vector<std::string> discard_kept_layers(std::uint64_t tree_number) {
+    const auto kept = kept_layers_.extract(tree_number);
+    if (!kept) return {};
+    const TreeLayout layout = get_layout(tree_number);
+    std::vector<std::string> paths{fs::path(kRootsName) / layout.name,
+                                   fs::path(kLayersName) / layout.get_marker_name()};
+    for (const LayerEntry& entry : kept.mapped()) {
+      if (file_system_.layers.find_layer(entry.number) || is_layer_kept(entry.number)) continue;
+      // An unmount waits for the layer's reads.
+      while (file_system_.layers.is_layer_expected(entry.number))
+        file_system_.layers.end_restore(entry.number);
+      paths.push_back(fs::path(kLayersName) / std::to_string(entry.number));
+      host_layers_.forget_layer(std::to_string(entry.number));
+    }
+    return paths;
+  }
+
   // Returns the chain's current tree, if it is attached, and its retired ones.
   std::vector<Entry> list_entries(const TreeKey& key) {
     std::vector<Entry> entries;
@@ -232,6 +285,11 @@ class MountServer::State {
     for (auto entry = attachments_.lower_bound(key); entry != end; ++entry)
       entries.push_back(entry);
     return entries;
+  }
+
+  static void mark_inherited(Attachment& attachment) {
+    attachment.expiry_time = Clock::now() + kContainerStartTimeout;
+    attachment.was_layer_cold.emplace(attachment.tree->layer_numbers.size(), false);
   }
 
   TreeLayout get_layout(std::uint64_t tree_number) const {
@@ -282,6 +340,13 @@ class MountServer::State {
                          : allocate_number() << kRandomBitCount | std::random_device()(),
               key.tenant, std::move(chain)};
     const TreeRecord record = get_record(tree.number);
+    if (adopt_kept_layers(tree)) {
+      pending_numbers_.erase(key);
+      mark_inherited(insert_tree(std::move(tree))->second);
+      return {};
+    }
+    if (auto paths = discard_kept_layers(tree.number); !paths.empty())
+      RACKPOOL_TRY(helper_.run_mode(kUnmountArgument, std::move(paths)));
     RACKPOOL_TRY(is_pending ? record.set_is_current(true) : record.write_key(key));
     RACKPOOL_TRY(assign_layer_numbers(tree));
     pending_numbers_.erase(key);
@@ -319,7 +384,8 @@ class MountServer::State {
     std::unique_lock lock(mutex_);
     if (!pending_numbers_.contains(key)) return false;
     const TreeRecord record = get_record(pending_numbers_.at(key));
-    if (record.has_snapshot() || store_.has_owner(key.tenant, key.chain_id, Owner::mount_command)) {
+    if (kept_layers_.contains(pending_numbers_.at(key)) || record.has_snapshot() ||
+        store_.has_owner(key.tenant, key.chain_id, Owner::mount_command)) {
       std::ignore = add_tree(key, lock, stop_token);
       if (!lock) lock.lock();
       if (const auto entry = attachments_.find(key); entry != attachments_.end())
@@ -328,16 +394,21 @@ class MountServer::State {
       if (store_.has_chain(key.tenant, key.chain_id)) return true;
     }
     record.remove();
+    if (auto paths = discard_kept_layers(pending_numbers_.at(key)); !paths.empty())
+      start_unmount(std::move(paths));
     pending_numbers_.erase(key);
     return false;
   }
 
-  // Each pending tree has a thread, so that no registry delays the trees of another.
-  void run_restore(const TreeKey& key, const std::stop_token& stop_token) {
+  // Each pending tree has a thread, so that no registry delays the trees of another. Reads of its
+  // kept layers wait for the first attempt.
+  void run_restore(const TreeKey& key, std::shared_ptr<const void> read_barrier,
+                   const std::stop_token& stop_token) {
     const auto attempt = [&]() -> Result<bool> { return restore_pending_tree(key, stop_token); };
     for (Duration delay = kMaintenanceInterval;
          !stop_token.stop_requested() && catch_exceptions(attempt).value_or(true);
          delay = std::min(2 * delay, kMaxRestoreDelay)) {
+      read_barrier.reset();
       sleep_unless_stopped(delay, stop_token);
     }
   }
@@ -484,7 +555,7 @@ class MountServer::State {
     std::vector<std::string> paths{fs::path(kRootsName) / attachment.layout.name,
                                    fs::path(kLayersName) / attachment.layout.get_marker_name()};
     for (const std::uint64_t number : file_system_.layers.remove_tree(*attachment.tree)) {
-      paths.push_back(fs::path(kLayersName) / std::to_string(number));
+      if (!is_layer_kept(number)) paths.push_back(fs::path(kLayersName) / std::to_string(number));
     }
     attachments_.erase(entry);
     return start_unmount(std::move(paths));
@@ -500,6 +571,10 @@ class MountServer::State {
         current_names.insert(attachment.lower_names.begin(), attachment.lower_names.end());
       used_names.insert(attachment.layout.name);
       used_names.insert(attachment.lower_names.begin(), attachment.lower_names.end());
+    }
+    for (const auto& [number, entries] : kept_layers_) {
+      used_names.insert({get_layout(number).name, get_layout(number).get_marker_name()});
+      for (const LayerEntry& entry : entries) used_names.insert(std::to_string(entry.number));
     }
     // containerd may be about to mount an overlay of these.
     for (std::string& name :
@@ -580,6 +655,8 @@ class MountServer::State {
   std::map<TreeKey, Attachment> attachments_;
   // The recorded trees that are not attached yet. They keep their numbers, and so their paths.
   std::map<TreeKey, std::uint64_t> pending_numbers_;
+  // As in RestoredTrees.
+  std::map<std::uint64_t, std::vector<LayerEntry>> kept_layers_;
   // From `retain_host_layers`.
   std::set<TreeKey> retained_keys_;
   // Above the sequence number of every tree and layer that this server has had.

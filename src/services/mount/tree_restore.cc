@@ -48,12 +48,16 @@ Status restore_tree(image::Store& store, const std::filesystem::path& record_pat
     return std::ranges::equal(files.list_mounted_layers(), entries, {}, get_identity,
                               &LayerEntry::identity);
   };
-  auto chain = has_keeper ? open_checked_chain(store, key, is_mounted)
+  const bool is_current = record.is_current();
+  auto chain = has_keeper ? open_checked_chain(store, key, is_mounted,
+                                               is_current ? stop_token : std::stop_token())
                           : open_checked_chain(store, key, {}, stop_token);
   if (!chain) {
     if (!store.has_chain(key.tenant, key.chain_id)) return tl::unexpected(chain.error());
     if (!has_later_tree && (!has_keeper || record.is_current()))
       restored.pending_numbers.emplace(key, number);
+    if (has_keeper && is_current && stop_token.stop_requested())
+      restored.kept_layers.emplace(number, entries);
     // The code may be that of a registry's response, which says nothing about the record.
     return make_error(ErrorCode::unavailable, chain.error().describe());
   }

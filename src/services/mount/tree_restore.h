@@ -13,12 +13,14 @@ struct RestoredTrees {
   std::vector<Tree> unnumbered_trees;
   // The numbers of the trees whose chains could not be opened yet.
   std::map<TreeKey, std::uint64_t> pending_numbers;
+  // The layers of those pending trees whose mounts the kernel still has, by tree number.
+  std::map<std::uint64_t, std::vector<LayerEntry>> kept_layers;
   // Above the sequence number of every recorded tree and layer.
   std::uint64_t end_number = 0;
 };
 
 // Removes each record that is damaged or has no image. After any other error, the record stays.
-// Unless running containers may need them, it waits only briefly for tables that must be rebuilt.
+// It waits only briefly for tables that must be rebuilt, except for a tree of an earlier release.
 [[nodiscard]] RestoredTrees restore_trees(image::Store& store,
                                           const std::filesystem::directory_iterator& records);
 

@@ -36,6 +36,7 @@ void ServedLayers::add_tree(const std::shared_ptr<const Tree>& tree) {
     current = std::make_shared<const ServedLayer>(std::move(layer));
     if (!tree->is_retired) numbers_[files.layers[index].get_identity()] = number;
   }
+  layers_changed_.notify_all();
 }
 
 std::vector<std::uint64_t> ServedLayers::remove_tree(const Tree& tree) {
@@ -62,6 +63,29 @@ std::shared_ptr<const ServedLayer> ServedLayers::find_layer(std::uint64_t number
   const std::shared_lock lock(mutex_);
   const auto entry = layers_.find(number);
   return entry == layers_.end() ? nullptr : entry->second;
+}
+
+void ServedLayers::begin_restore(std::uint64_t number) {
+  const std::scoped_lock lock(mutex_);
+  expected_numbers_.insert(number);
+}
+
+void ServedLayers::end_restore(std::uint64_t number) {
+  const std::scoped_lock lock(mutex_);
+  expected_numbers_.extract(number);
+  layers_changed_.notify_all();
+}
+
+bool ServedLayers::is_layer_expected(std::uint64_t number) const {
+  const std::shared_lock lock(mutex_);
+  return expected_numbers_.contains(number);
+}
+
+std::shared_ptr<const ServedLayer> ServedLayers::wait_for_layer(std::uint64_t number) {
+  std::shared_lock lock(mutex_);
+  layers_changed_.wait(
+      lock, [&] { return layers_.contains(number) || !expected_numbers_.contains(number); });
+  return layers_.contains(number) ? layers_.at(number) : nullptr;
 }
 
 std::uint64_t ServedLayers::find_number(const image::Digest& identity) const {

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <shared_mutex>
 #include <string>
 
@@ -63,10 +65,19 @@ class ServedLayers {
   // Returns 0 if only retired trees have a layer with this identity.
   [[nodiscard]] std::uint64_t find_number(const image::Digest& identity) const;
 
+  // A layer is expected while a tree that has it is being restored. The calls are counted.
+  void begin_restore(std::uint64_t number);
+  void end_restore(std::uint64_t number);
+  [[nodiscard]] bool is_layer_expected(std::uint64_t number) const;
+  // As find_layer, but it waits while the layer is expected.
+  [[nodiscard]] std::shared_ptr<const ServedLayer> wait_for_layer(std::uint64_t number);
+
  private:
   mutable std::shared_mutex mutex_;
   std::map<std::uint64_t, std::shared_ptr<const ServedLayer>> layers_;
   std::map<image::Digest, std::uint64_t> numbers_;
+  std::multiset<std::uint64_t> expected_numbers_;
+  std::condition_variable_any layers_changed_;
 };
 
 }  // namespace rackpool::mount
