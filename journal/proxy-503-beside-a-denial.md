@@ -8,9 +8,8 @@
 
 **Fix.** The remaining attempts go to port 80 alone. The denial is reported if its outage outlasts them.
 
-**Tests.** `test_error_at_port_443_does_not_end_retries`.
+**Tests.** `test_error_at_port_443_does_not_end_retries` and
+`test_denial_at_port_443_does_not_end_a_mirrors_retries`.
 
 **Cost.** Behind a proxy, a wrong password for a TLS registry with `allow_plain_http` is reported only after the
 retries.
-
-**What remains.** A mirror that precedes another endpoint has one attempt, so its denial stands.

@@ -9,7 +9,7 @@ import pytest
 
 from container_fixtures import requires_containers
 from image_builder import build_image
-from registry_fixtures import create_certificate
+from registry_fixtures import Registry, create_certificate
 from test_containerd_registries import MockHandler, MockRegistry
 
 pytestmark = requires_containers
@@ -65,10 +65,24 @@ class TlsErrorHandler(MockHandler):
 ])
 def test_error_at_port_443_does_not_end_retries(make_rack, tmp_path, monkeypatch, failure_count,
                                                 is_trusted, tls_response, expected_code):
+    check_pull(make_rack, tmp_path, monkeypatch, failure_count, is_trusted, tls_response,
+               expected_code)
+
+
+def test_denial_at_port_443_does_not_end_a_mirrors_retries(make_rack, tmp_path, monkeypatch):
+    with Registry(tmp_path / "empty") as registry:
+        check_pull(make_rack, tmp_path, monkeypatch, 1, True, (401, b""), 0, registry.host)
+
+
+def check_pull(make_rack, tmp_path, monkeypatch, failure_count, is_trusted, tls_response,
+               expected_code, mirrored_host=None):
     certificate = create_certificate(tmp_path, "server", "DNS:registry.localhost")
     config = tmp_path / "rackpool.toml"
     config.write_text('[registry.hosts."registry.localhost"]\nallow_plain_http = true\n'
-                      + (f'ca_file = "{certificate[0]}"\n' if is_trusted else ""))
+                      + (f'ca_file = "{certificate[0]}"\n' if is_trusted else "")
+                      + (f'[registry.hosts."{mirrored_host}"]\nmirrors = ["registry.localhost"]\n'
+                         if mirrored_host else ""))
+    reference = f"{mirrored_host}/app:v1" if mirrored_host else REFERENCE
     with MockRegistry() as proxy, MockRegistry() as server, contextlib.ExitStack() as stack:
         stack.callback(proxy.shutdown)
         stack.callback(server.shutdown)
@@ -85,7 +99,7 @@ def test_error_at_port_443_does_not_end_retries(make_rack, tmp_path, monkeypatch
         auth_file = tmp_path / "auth.json"
         auth_file.write_text('{"auths": {"registry.localhost": {"auth": "YTpi"}}}'
                              if tls_response[0] == 401 else "{}")
-        result = make_rack(nodes=1, config=config).run_command("pull", REFERENCE, check=False,
+        result = make_rack(nodes=1, config=config).run_command("pull", reference, check=False,
                                                                auth_file=auth_file)
         assert result.returncode == expected_code, result.stderr
         assert server.password_count <= 1

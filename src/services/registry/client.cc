@@ -97,17 +97,22 @@ struct Client::State {
                                    unsigned max_attempt_count, bool has_alternative) {
     Attempt<void> result = repeat_attempts(endpoint, request, max_attempt_count, has_alternative);
     if (result || !result.error().is_port_80_retryable || max_attempt_count <= 1) return result;
-    Endpoint plain_endpoint = endpoint;
-    plain_endpoint.is_scheme_unknown = plain_endpoint.url.is_tls = false;
-    sleep_unless_stopped(get_retry_delay(options.retry_delay, 1, result.error().retry_after),
+    return retry_port_80(endpoint, request, result.error(), max_attempt_count - 1, has_alternative);
+  }
+
+  // Returns `denial`, which is that of port 443, if the outage of port 80 outlasts the attempts.
+  Attempt<void> retry_port_80(Endpoint endpoint, const RepositoryRequest& request,
+                              const Failure& denial, unsigned max_attempt_count,
+                              bool has_alternative) {
+    endpoint.is_scheme_unknown = endpoint.url.is_tls = false;
+    sleep_unless_stopped(get_retry_delay(options.retry_delay, 1, denial.retry_after),
                          request.stop_token);
     ++retry_count;
-    Attempt<void> plain_result =
-        repeat_attempts(plain_endpoint, request, max_attempt_count - 1, has_alternative);
-    if (plain_result) endpoint_client.cache_scheme(plain_endpoint);
-    const bool is_port_closed =
-        !plain_result && is_outage(plain_result.error()) && !plain_result.error().is_deferred;
-    return is_port_closed ? result : plain_result;
+    Attempt<void> result = repeat_attempts(endpoint, request, max_attempt_count, has_alternative);
+    if (result) endpoint_client.cache_scheme(endpoint);
+    if (!result && is_outage(result.error()) && !result.error().is_deferred)
+      return tl::unexpected(denial);
+    return result;
   }
 
   Attempt<void> repeat_attempts(const Endpoint& endpoint, const RepositoryRequest& request,
@@ -189,7 +194,8 @@ struct Client::State {
         last_error = add_context(context, error);
       }
       const bool is_pending =
-          is_primary ? result.error().scope == Scope::attempt : is_inconclusive(result.error());
+          (result.error().is_port_80_retryable && request.retries_mirrors) ||
+          (is_primary ? result.error().scope == Scope::attempt : is_inconclusive(result.error()));
       if (result.error().is_deferred || (!has_retries && is_pending && !request.is_probe))
         failures.emplace_back(&endpoint, result.error());
     }
@@ -207,9 +213,12 @@ struct Client::State {
           request.retries_mirrors || !endpoint->is_mirror ? options.max_attempt_count : 1;
       const unsigned attempt_count =
           std::max(max_attempt_count, 1U) - (failure.is_deferred ? 0 : 1);
-      if (failure.scope == Scope::attempt && attempt_count > 0) {
+      if ((failure.scope == Scope::attempt || failure.is_port_80_retryable) && attempt_count > 0) {
         const bool has_alternative = index + 1 < failures.size() && index < kMaxTotalAttemptCount;
-        auto result = fetch_with_retries(*endpoint, request, attempt_count, has_alternative);
+        auto result =
+            failure.is_port_80_retryable
+                ? retry_port_80(*endpoint, request, failure, attempt_count, has_alternative)
+                : fetch_with_retries(*endpoint, request, attempt_count, has_alternative);
         if (result) return {};
         failure = std::move(result.error());
       }
