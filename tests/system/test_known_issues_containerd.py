@@ -1,5 +1,7 @@
 """Known issues: pods under containerd, and differences from its overlayfs snapshotter."""
 
+import ctypes
+import fcntl
 import os
 import subprocess
 import uuid
@@ -11,11 +13,16 @@ import pytest
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, start_shell)
 from containerd_driver import NODE_NAMESPACE, Pod
-from containerd_fixtures import POOL_LAYERS, start_cluster  # noqa: F401
-from rack_driver import EXIT_USAGE, list_processes
+from containerd_fixtures import (  # noqa: F401
+    BASE_LAYER, POOL_LAYERS, build_data_image, start_cluster)
+from image_builder import build_image
+from rack_driver import EXIT_USAGE, list_processes, wait_until
+from test_containerd_credentials import pull_as
 
 pytestmark = requires_containers
 
+FS_IOC_GETFLAGS = 0x80086601
+STATX_ATTR_IMMUTABLE = 0x10
 NODE_NETWORK = {"security_context": {"namespace_options": {"network": NODE_NAMESPACE}}}
 
 
@@ -62,6 +69,21 @@ def test_merged_config_runs_a_runtime_with_its_own_snapshotter(cluster):
     assert get_rpc_error(run_pod, containerd, "default", runtime_handler="other") is None
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="The snapshotter sees only the removals that pass its proxy.")
+def test_extended_image_that_is_removed_without_the_proxy_leaves_no_record(cluster):
+    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
+    containerd, registry = cluster.start_containerd(0), cluster.registry
+    image = build_image([BASE_LAYER])
+    reference = registry.push_image("private:v1", image)
+    image_id = pull_as(containerd, "alice", reference)
+    [record] = rack.directory.glob("nodes/0/images/records/*")
+    pull_as(containerd, "bob", registry.push_image("bob", build_data_image(1, 1000)[0]))
+    containerd.run_ctr("images", "rm", "--sync", reference, image_id,
+                       f"{registry.host}/private@{image.digest}")
+    wait_until(lambda: not record.exists(), timeout_s=4)
+
+
 def list_file_with_du(root):
     assert b"/image-file\n" in subprocess.run(["du", "-ax", f"{root}/"], capture_output=True).stdout
 
@@ -75,9 +97,21 @@ def copy_file_range(root):
         os.copy_file_range(source.fileno(), target.fileno(), 4096)
 
 
+def read_inode_flags(root):
+    with open(root / "image-file", "rb") as file:
+        fcntl.ioctl(file, FS_IOC_GETFLAGS, bytes(8))
+
+
+def check_not_immutable(root):
+    status = (ctypes.c_uint64 * 32)()
+    assert ctypes.CDLL(None).statx(0, bytes(root / "image-file"), 0, 0, status) == 0
+    assert not status[1] & STATX_ATTR_IMMUTABLE
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=False,
                    reason="A layer is its own EROFS file system. Results depend on the kernel.")
-@pytest.mark.parametrize("call", [list_file_with_du, open_for_direct_io, copy_file_range])
+@pytest.mark.parametrize("call", [list_file_with_du, open_for_direct_io, copy_file_range,
+                                  read_inode_flags, check_not_immutable])
 def test_call_on_an_unmodified_file_works_as_on_overlayfs(make_rack, registry, call):
     image, marker = push_shell_image(registry, {"image-file": bytes(4096)}), uuid.uuid4().hex
     container = start_shell(make_rack(1, "32MiB"), image, f"read line # {marker}")
