@@ -45,7 +45,7 @@ install(PROGRAMS ${packaging}/kubernetes/rackpool-node-taint.sh TYPE BIN RENAME 
 install(FILES ${packaging}/completion.bash
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME rackpool)
 install(FILES ${packaging}/alerts.yml ${packaging}/rackpool.toml
-              ${packaging}/kubernetes/node-taint-rbac.yml
+              ${packaging}/kubernetes/node-taint-rbac.yml ${packaging}/kubernetes/pull-policy.yml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/rackpool)
 install(FILES CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs/ TYPE DOC)

@@ -86,6 +86,29 @@ def test_pods_get_only_images_of_their_own_tenant(cluster, version):
             "pod", pod, ".status.containerStatuses[0].state.waiting.reason"), 60, 0.2)
 
 
+def test_debug_container_gets_no_image_of_another_tenant(cluster):
+    kubernetes, registry = cluster.start_cluster("2"), cluster.registry
+    private_reference = registry.push_image("private:v1", build_data_image(1)[0])
+    cluster.containerd.pull_image(private_reference, True, "team-a", username="alice",
+                                  password=USERS["alice"])
+    public_reference = registry.push_image("app:v1", build_data_image(2)[0])
+    pod = kubernetes.create_pod(public_reference, SLEEP)
+    kubernetes.wait_for_phase(pod, ["Running"])
+
+    def add_debug_container(reference, *options):
+        return kubernetes.run_kubectl("debug", pod, f"--image={reference}", *options, "--",
+                                      *HASH_DATA, check=False)
+
+    for options in ([], ["--image-pull-policy=IfNotPresent"], ["--image-pull-policy=Never"]):
+        assert "needs imagePullPolicy" in add_debug_container(private_reference, *options).stderr
+    for name, reference, expected_state in [("private", private_reference, "ImagePull"),
+                                            ("public", public_reference, "Completed")]:
+        add_debug_container(reference, f"--container={name}",
+                            "--image-pull-policy=Always").check_returncode()
+        path = f'.status.ephemeralContainerStatuses[?(@.name=="{name}")].state'
+        wait_until(lambda: expected_state in kubernetes.get_field("pod", pod, path), 60, 0.2)
+
+
 def test_failed_node_receives_no_pods_until_it_recovers(cluster):
     kubernetes, rack = cluster.start_cluster("2"), cluster.rack
     for seed, (fault, recovery) in enumerate([("kill", "restart"), ("pause", "resume")]):

@@ -1,5 +1,6 @@
 """The documented procedures, with the printed settings, on each version of containerd."""
 
+import re
 import subprocess
 import tomllib
 
@@ -10,7 +11,8 @@ from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, POOL_LAYERS, SLEEP, USERS, build_data_image, expect_rpc_error, hash_data,
     start_cluster)
 from image_builder import build_image, build_layer
-from rack_driver import EXIT_OTHER, EXIT_USAGE, list_processes, needs_root, wait_until
+from rack_driver import (
+    EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY, list_processes, needs_root, wait_until)
 
 pytestmark = needs_root
 for_each_version = pytest.mark.parametrize("version", VERSIONS)
@@ -18,6 +20,20 @@ for_each_version = pytest.mark.parametrize("version", VERSIONS)
 
 def load_printed_config(rack, **options):
     return tomllib.loads(rack.run_command("containerd-config", **options).stdout.decode())
+
+
+def test_printed_setup_requires_a_pull_for_ephemeral_containers(make_rack):
+    """tests/kubernetes evaluates the policy on an API server."""
+    config = make_rack(1, "32MiB").run_command("containerd-config").stdout.decode()
+    command = re.search(r"kubectl apply --filename /usr/share/rackpool/(\S+)", config)
+    assert command and command[0] in (SOURCE_DIRECTORY / "docs/kubernetes.md").read_text()
+    assert f"/kubernetes/{command[1]}" in (SOURCE_DIRECTORY / "cmake/install.cmake").read_text()
+    policy, binding = (
+        SOURCE_DIRECTORY / "packaging/kubernetes" / command[1]).read_text().split("\n---\n")
+    assert "resources: [pods/ephemeralcontainers]" in policy
+    assert "imagePullPolicy == 'Always'" in policy
+    policy_name = re.search(r"metadata: {name: (\S+)}", policy)[1]
+    assert f"policyName: {policy_name}, validationActions: [Deny]" in binding
 
 
 @for_each_version

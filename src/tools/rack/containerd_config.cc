@@ -207,11 +207,13 @@ std::string format_header(const ProcessLayout& node, ContainerdVersion version) 
   std::string text = concatenate(
       "/etc/containerd/config.toml for RackPool and containerd ", version.major_number, ".",
       version.minor_number, ".\n\n",
-      "Kubernetes needs both of the following settings. Without either, a pod can read the\n"
+      "Kubernetes needs all of the following settings. Without any one, a pod can read the\n"
       "images of another tenant.\n\n"
       "The kubelet's configuration ('rackpool containerd-config --kubelet' prints it):\n\n",
       format_kubelet_config(node),
-      "\nThe API server's flag:\n\n--enable-admission-plugins=AlwaysPullImages");
+      "\nThe API server's flag:\n\n--enable-admission-plugins=AlwaysPullImages\n"
+      "\nThe admission policy for ephemeral containers:\n\n"
+      "kubectl apply --filename /usr/share/rackpool/pull-policy.yml");
   boost::replace_all(text, "\n", "\n# ");
   return "# " + boost::replace_all_copy(text, "# \n", "#\n");
 }
