@@ -152,3 +152,17 @@ def test_up_succeeds_after_down_with_a_cut_link(make_rack, tmp_path, fault, tran
     rack.run_command("down", reap_timeout=0)
     rack.run_command("up", **options)
     assert rack.get_value("key", node=1) == b"saved"
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", pytest.param(
+    "native", marks=pytest.mark.xfail(raises=AssertionError, strict=True,
+                                      reason="A native attach does not remove the delay."))])
+def test_new_application_inherits_no_delay(make_rack, transport):
+    rack = make_rack(1, "16MiB", None, transport=transport)
+    rack.put_value("key", b"value")
+    with rack.spawn_command("import", "-") as application:
+        wait_until(lambda: len(rack.get_status()["nodes"]) == 2)
+        rack.inject_fault("delay", 1, by="10s")
+        application.kill()
+    wait_until(lambda: len(rack.get_status()["nodes"]) == 1)
+    assert b"key" in rack.run_command("list").stdout

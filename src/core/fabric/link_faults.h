@@ -27,6 +27,14 @@ struct alignas(kLineBytes) FaultState {
   [[nodiscard]] bool is_cut() const { return (word.load() & kCut) != 0; }
   [[nodiscard]] Duration get_delay() const { return Duration(word.load() >> kDelayShift); }
 
+  // Whether an attach must remove the delay. A new application gets any free id, so it must not
+  // inherit the delay of an earlier one, which could exceed its lease.
+  [[nodiscard]] bool has_inherited_delay(NodeId node_id, Incarnation predecessor,
+                                         std::uint64_t node_count) const {
+    return get_delay() != Duration::zero() && predecessor == Incarnation::none &&
+           to_integer(node_id) >= node_count;
+  }
+
   void set_latency_profile(bool is_enabled) { word.fetch_or(is_enabled ? kLatencyProfile : 0); }
   [[nodiscard]] Status apply_fault(LinkFault fault, Duration amount);
   // Applies `fault` to this state, which is that of `node_id`, and to its port.

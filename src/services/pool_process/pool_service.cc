@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/layout/layout.h"
 
 namespace rackpool::tcp {
 
@@ -73,6 +74,10 @@ Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_reco
     return tl::unexpected(std::move(status.error()));
   }
   holder = {incarnation, socket};
+  if (const Result<Layout> layout = Layout::parse(device.get_geometry());
+      layout && faults.has_inherited_delay(node_id, predecessor, layout->parameters.node_count)) {
+    std::ignore = faults.apply_fault(LinkFault::delay, {});
+  }
   // This frees the port of a silent machine after 10 s, even if no node is left to fence it.
   constexpr int kKeepaliveIdleSeconds = 3;
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &kKeepaliveIdleSeconds,

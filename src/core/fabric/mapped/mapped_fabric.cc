@@ -307,6 +307,8 @@ class MappedFabric final : public EmulatedFabric {
       if (!complete_revocations(*pool_, *writer, {&port.incarnation, 1}))
         return make_port_conflict_error(options.node_id);
     }
+    if (faults.has_inherited_delay(options.node_id, options.predecessor, options.node_count))
+      RACKPOOL_TRY(inject_fault(options.node_id, LinkFault::delay, {}));
     RACKPOOL_TRY(writer->prepare_attach());
     if (get_geometry().round_trip_latency_ns != 0) {
       RACKPOOL_TRY(pool_->mapping->modify_switch_state<FaultState>(faults, [](FaultState& state) {
