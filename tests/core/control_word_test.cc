@@ -7,6 +7,7 @@
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"
+#include "core/recovery/rollback.h"
 
 namespace rackpool::test {
 namespace {
@@ -181,6 +182,24 @@ TEST_F(ControlWordTest, LostPortWordsAreDetectedWithoutRecordsOrLineage) {
   EXPECT_TRUE(is_port_word_lost(execute, layout_, NodeId{0}));
   zero_range(layout_.epoch, layout_.lock_grants);
   EXPECT_TRUE(is_port_word_lost(execute, layout_, NodeId{0}));
+}
+
+TEST_F(ControlWordTest, LossOfEveryReplicaDoesNotResetTokenCounter) {
+  const ReplicatedCounter counter =
+      make_token_counter(layout_, get_member(0).locks.hash_name(kKey));
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica)
+    store_replica(counter, replica, 0);
+  EXPECT_TRUE(has_error(sessions_[0].acquire_lock(kKey), ErrorCode::corrupt));
+}
+
+TEST_F(ControlWordTest, RecoveryKeepsAttachCountOfLostPortWord) {
+  nodes_[1].leave();
+  for (int index = 0; index < 2; ++index) join_node(1).leave();
+  get_word(Geometry::get_port_offset(NodeId{1})) = 0;
+  Port& port = get_member(0).port;
+  std::ignore = RecoveryState(port, layout_)
+                    .record_progress(PendingRecoveryWork::unknown, PendingRecoveryWork::none);
+  EXPECT_EQ(load_minimum_attach_count(make_executor(port), layout_, NodeId{1}), 3);
 }
 
 TEST_F(ControlWordTest, RecoveryWordShowsAttachCountOfLostRecord) {

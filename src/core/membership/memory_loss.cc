@@ -26,20 +26,19 @@ constexpr std::uint64_t unmix_bits(std::uint64_t value) {
 }
 static_assert(unmix_bits(mix_bits(kIncarnationMask)) == kIncarnationMask);
 
-// Inverts `encode_recovery_word` of core/recovery/rollback.cc. Returns 0 for a stray value.
-std::uint64_t decode_recovered_attach_count(std::uint64_t word) {
-  constexpr std::uint64_t kCountMask = kIncarnationMask >> kNodeIdBits;
-  constexpr std::uint64_t kPendingWorkMask = std::uint64_t{1} << 32;
-  const std::uint64_t fields = unmix_bits(word);
-  return (fields & ~(kCountMask | kPendingWorkMask)) == 0 ? fields & kCountMask : 0;
-}
-
 std::uint64_t decode_attach_count(NodeId node_id, std::span<const WordOperation> loads) {
   const bool has_lease = loads[0].result != 0 && decode_lease(node_id, loads[0].result);
   return std::max<std::uint64_t>(has_lease ? 1 : 0, decode_recovered_attach_count(loads[1].result));
 }
 
 }  // namespace
+
+std::uint64_t decode_recovered_attach_count(std::uint64_t word) {
+  constexpr std::uint64_t kCountMask = kIncarnationMask >> kNodeIdBits;
+  constexpr std::uint64_t kPendingWorkMask = std::uint64_t{1} << 32;
+  const std::uint64_t fields = unmix_bits(word);
+  return (fields & ~(kCountMask | kPendingWorkMask)) == 0 ? fields & kCountMask : 0;
+}
 
 std::uint64_t load_minimum_attach_count(const WordExecutor& execute, const Layout& layout,
                                         NodeId node_id) {
@@ -71,10 +70,10 @@ bool are_all_port_words_lost(const WordExecutor& execute, const Layout& layout) 
   }
   if (std::ranges::any_of(results.subspan(epoch_index, kReplicaCount), &WordOperation::result))
     return true;
-  // A loss of all those words includes the first token counter. That starts at the clock, except in
-  // a pool of release 0.2.0 or older, which has no lock names. There, only the index can tell.
+  // A loss of all those words includes the first token counter. If that started at zero, only the
+  // index can tell.
   return results[slot_index + 1].result == 0 &&
-         (layout.lock_names != PoolOffset{0} ||
+         (has_clock_tokens(layout) ||
           (results[slot_index].result == 0 && layout.index.empty_word != 0));
 }
 

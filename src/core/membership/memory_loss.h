@@ -9,6 +9,15 @@
 
 namespace rackpool {
 
+// Whether the token counters started at the clock, so that a zero is lost memory. They start at
+// zero in a pool of release 0.2.0 or older, which has no lock names.
+[[nodiscard]] inline bool has_clock_tokens(const Layout& layout) {
+  return layout.lock_names != PoolOffset{0};
+}
+
+// Inverts `encode_recovery_word` of core/recovery/rollback.cc. Returns 0 for a stray value.
+[[nodiscard]] std::uint64_t decode_recovered_attach_count(std::uint64_t word);
+
 // Returns an attach count that `node_id` has reached according to its record and its recovery word,
 // or 0 if neither shows an attach.
 [[nodiscard]] std::uint64_t load_minimum_attach_count(const WordExecutor& execute,

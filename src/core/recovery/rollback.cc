@@ -3,6 +3,7 @@
 #include "core/heap/commit_window.h"
 #include "core/index/bucket_check.h"
 #include "core/index/index_scan.h"
+#include "core/membership/memory_loss.h"
 #include "core/reclamation/segment_walker.h"
 
 namespace rackpool {
@@ -53,6 +54,10 @@ RecoveryState::RecoveryState(Port& port, const Layout& layout) : port_(port), la
   for (std::size_t index = 0; index < loads.size(); index += 2) {
     words_.push_back(loads[index].result);
     ports_.push_back(PortWord::decode(loads[index + 1].result));
+    // The repair of a lost port word needs the attach count of the recovery word, so it is kept.
+    if (const std::uint64_t count = decode_recovered_attach_count(words_.back());
+        count != 0 && loads[index + 1].result == 0)
+      ports_.back() = {Incarnation{count << kNodeIdBits | index / 2}, PortState::revoked};
     if (RACKPOOL_MUTANT(recover_before_revocation_ends) &&
         ports_.back().state == PortState::revoking)
       ports_.back().state = PortState::revoked;

@@ -58,8 +58,9 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
     device.get_word(get_last_word_of_line(layout.lock_grants + bucket * kLineBytes))
         .store(kValidCanary);
   }
-  // As in a new pool, the first token counter is not zero.
-  add_to_counter(layout.lock_tokens, 2);
+  // As in a new pool, no token counter is zero.
+  for (std::uint64_t stripe = 0; stripe < kTokenStripeCount; ++stripe)
+    add_to_counter(layout.lock_tokens + stripe * kLineBytes, 2);
   // The state of a pool that has been in use for a long time.
   add_to_counter(layout.epoch, configuration.initial_epoch);
   add_to_counter(layout.safe_epoch, configuration.initial_epoch);
