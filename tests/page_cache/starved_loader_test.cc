@@ -55,14 +55,31 @@ class StoppedRuntime : public SharedCoreRuntime {
   static inline thread_local bool has_woken_ = false;
 };
 
+// A process on busy cores, which measures a share of 0.35 and of 0.1 in turn.
+class AlternatingShareRuntime : public SharedCoreRuntime {
+ public:
+  AlternatingShareRuntime() : SharedCoreRuntime(1, 0, {}) {}
+
+  double measure_processor_share(Duration /*duration*/) override {
+    return ++measurement_count_ % 2 == 1 ? 0.35 : 0.1;
+  }
+
+ private:
+  int measurement_count_ = 0;
+};
+
 class StarvedLoaderTest : public RackFixture {
  protected:
   // Returns whether the waiter gets the holder's lock within `timeout`.
   bool is_taken_over(Runtime& holder_runtime, double waiter_share, Duration timeout,
                      Duration waiter_lateness = -4ms) {
-    create_rack({});
     // With a used share of 1 and early wake-ups, this machine's load costs the waiter no credit.
     SharedCoreRuntime waiter_runtime(1, waiter_share, waiter_lateness);
+    return is_taken_over(holder_runtime, waiter_runtime, timeout);
+  }
+
+  bool is_taken_over(Runtime& holder_runtime, Runtime& waiter_runtime, Duration timeout) {
+    create_rack({});
     Node holder = join_with_runtime(0, holder_runtime);
     Node waiter = join_with_runtime(1, waiter_runtime);
     Session holder_session = get_or_throw(holder.open_session());
@@ -88,6 +105,17 @@ TEST_F(StarvedLoaderTest, WaiterWithIdleCoresTakesOver) {
 TEST_F(StarvedLoaderTest, WaiterWithTwiceItsShareDoesNot) {
   SharedCoreRuntime holder_runtime(1.0 / 3, 1.0 / 3, 1ms);
   EXPECT_FALSE(is_taken_over(holder_runtime, 0.66, 1500ms));
+}
+
+TEST_F(StarvedLoaderTest, WaiterOnBusyCoresTakesOverOnlyIfItStaysThreeTimesFaster) {
+  SharedCoreRuntime holder_runtime(0.09, 0.09, 20ms);
+  AlternatingShareRuntime waiter_runtime;
+  EXPECT_FALSE(is_taken_over(holder_runtime, waiter_runtime, 1500ms));
+}
+
+TEST_F(StarvedLoaderTest, WaiterOnBusyCoresThatStaysFiveTimesFasterTakesOver) {
+  SharedCoreRuntime holder_runtime(0.09, 0.09, 20ms);
+  EXPECT_TRUE(is_taken_over(holder_runtime, 0.45, 20s));
 }
 
 TEST_F(StarvedLoaderTest, HolderThatIsStoppedInsideItsStepsIsTakenOver) {

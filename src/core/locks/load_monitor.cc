@@ -14,7 +14,10 @@ constexpr int kSlowdownFactor = 3;
 // 1 / kSaturatedCreditDivisor of its credit, so a waiter with three quarters of a core takes over.
 constexpr double kMinCoreShare = 0.45;
 constexpr int kSaturatedCreditDivisor = kSlowdownFactor + 1;
-// A holder with less is idle, or so starved that its lateness shows it.
+// Among nodes that share busy cores, the credits of one window can differ by kSlowdownFactor. A
+// waiter with less than this share of a core thus needs twice that factor, or two windows in a row.
+constexpr double kUncontendedCoreShare = 0.75;
+// A holder with less than this share is idle, or so starved that its lateness shows it.
 constexpr double kIdleCoreShare = 0.1;
 constexpr Duration kSaturationPeriod = 100ms;
 constexpr Duration kSaturationSpinDuration = 30ms;
@@ -268,7 +271,7 @@ bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
   std::erase_if(holders_, [&](const auto& entry) {
     return now - entry.second.step_time > kSlowLoaderMemory;
   });
-  auto& [window, step_time, slow_time] = holders_[incarnation];
+  auto& [window, step_time, slow_time, was_marginal] = holders_[incarnation];
   if (RACKPOOL_MUTANT(keep_window_after_gap)) step_time = now;
   if (now - std::exchange(step_time, now) > std::max(kMaxWindowGap, 4 * interval_)) window = {};
   window.own_credit += own_credit;
@@ -287,16 +290,20 @@ bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
   const Duration net_threshold = std::min(
       threshold,
       std::chrono::duration_cast<Duration>(kSlowdownFactor * holder_share * window.own_credit));
+  bool is_marginal = false;
   bool is_slow = window.own_credit > net_threshold;
   // An idle process can wake promptly on cores that would starve its load just as much.
   if (is_slow && !was_slow) {
-    const auto credit = window.own_credit * runtime_.measure_processor_share(kSpinDuration);
+    const double core_share = runtime_.measure_processor_share(kSpinDuration);
+    const auto credit = window.own_credit * core_share;
     const Duration max_age =
         kWaiterProbeIntervalPerNode * static_cast<std::int64_t>(layout_.parameters.node_count);
     const double share = credit > net_threshold ? measure_bandwidth_share(max_age) : 0;
     is_slow = share < kMinBandwidthShare ? credit * share > threshold
                                          : credit > threshold || credit * share > net_threshold;
+    is_marginal = is_slow && core_share < kUncontendedCoreShare && credit < 2 * threshold;
   }
+  if (!std::exchange(was_marginal, is_marginal) && is_marginal) is_slow = false;
   if (is_slow) slow_time = now;
   window = {};
   return is_slow;

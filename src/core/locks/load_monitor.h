@@ -95,6 +95,8 @@ class LoadMonitor {
     Window window;
     TimePoint step_time;
     std::optional<TimePoint> slow_time;
+    // Whether the previous window found it slow by a margin that needs confirmation.
+    bool was_marginal = false;
   };
   // Sums over the steps since `is_saturated_` was updated.
   struct Usage {
