@@ -1,13 +1,14 @@
-# A native join maps the pool six times
+# A native join mapped the pool six times
 
-**Found by** the test of the core and the library.
+**Found by** the test of the core and the library, a model-run test.
 
 **How it showed.** With a pool of 8 GiB, `Node::join` failed under a limit of five pools plus 6 GiB. The manual promises three.
 
-**Cause.** The fabric, the incarnation and the inspection link of the first lease each map the file twice, for loads and for stores.
+**Cause.** The fabric, the incarnation and the inspection link of the first lease each mapped the file twice, for loads and for stores.
+So did the holder of the fencer's file lock.
 
-**Open.** No fix was tried. The inspection link could share the fabric's mapping, whose second half needs only the request lines.
+**Fix.** Inspection links share the fabric's mapping, as on `file`, and that mapping's second half ends with the mailboxes. The fencer's lock maps nothing.
 
-**Test.** `test_join_needs_three_mappings[native-join_with_address_space_limit]`, an expected failure.
+**Tests.** `test_join_needs_three_mappings`, and `test_node_rejoins_under_address_space_limit` with the same margin on both back ends.
 
-**Cost.** None.
+**Cost.** A `SIGBUS` of an inspection link also replaces its fabric's mapping. Later inspection links then map the file themselves.

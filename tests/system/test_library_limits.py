@@ -45,15 +45,13 @@ def test_ignored_sigbus_with_resethand_stays_ignored(rack, start_client):
 def test_node_rejoins_under_address_space_limit(make_rack, start_client, tmp_path, transport):
     rack = make_rack(1, "1GiB", "fast", index_capacity=4096, pool_file=tmp_path / "pool",
                      transport=transport)
-    # Each native join, also the first, briefly needs two more mappings.
-    margin_bytes = (3 if transport == "native" else 1) << 30
-    assert start_client(rack, "rejoin_with_address_space_limit", margin_bytes).read_line() == "ok"
+    assert start_client(rack, "rejoin_with_address_space_limit", 1 << 30).read_line() == "ok"
 
 
 @pytest.mark.parametrize("transport, scenario", [
     ("file", "join_again_with_address_space_limit"),
-    pytest.param("native", "join_with_address_space_limit", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a native join maps the pool six times"))])
+    ("native", "join_with_address_space_limit"),
+    ("native", "join_again_with_address_space_limit")])
 def test_join_needs_three_mappings(make_rack, start_client, tmp_path, transport, scenario):
     rack = make_rack(1, "4GiB", "fast", index_capacity=4096, pool_file=tmp_path / "pool",
                      transport=transport)

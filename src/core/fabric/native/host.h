@@ -57,7 +57,7 @@ class Host {
   [[nodiscard]] virtual Runtime& get_runtime() const = 0;
   // Returns a read-only mapping. It holds the file lock of `incarnation`, unless that is none.
   // Fails with `conflict` if a process of this host holds that lock, and with `corrupt` if the pool
-  // was replaced or has lost its memory.
+  // was replaced or has lost its memory. The result for kFencerLock may have no addresses.
   [[nodiscard]] virtual Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) = 0;
   [[nodiscard]] virtual bool is_locked(Incarnation incarnation) const = 0;
   // Returns a writable mapping. Fails with `conflict` while a process of this host has one.

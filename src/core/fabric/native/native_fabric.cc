@@ -301,7 +301,12 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
 }
 
 Result<std::unique_ptr<Link>> NativeFabric::open_inspection_link() {
-  RACKPOOL_ASSIGN(mapping, host_->map_pool(Incarnation::none));
+  std::shared_ptr<Mapping> mapping = mapping_;
+  // After SIGBUS has replaced the shared mapping, the pool may still be intact.
+  if (!check_pool()) {
+    RACKPOOL_ASSIGN(new_mapping, host_->map_pool(Incarnation::none));
+    mapping = std::move(new_mapping);
+  }
   return std::make_unique<NativeLink>(shared_from_this(), std::move(mapping), Incarnation::none,
                                       Duration::zero());
 }

@@ -85,8 +85,8 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
 
   Role role_;
   std::shared_ptr<Host> host_;
-  // Only the lines of the host requests and the heartbeats are writable.
-  std::unique_ptr<Mapping> mapping_;
+  // Only the lines of the host requests and the heartbeats are writable. Inspection links share it.
+  std::shared_ptr<Mapping> mapping_;
   MailboxLayout layout_;
   Device device_;
   HostTable host_table_{*host_, *mapping_, layout_};

@@ -4,7 +4,7 @@
 
 namespace rackpool::native {
 
-NativeLink::NativeLink(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
+NativeLink::NativeLink(std::shared_ptr<NativeFabric> fabric, std::shared_ptr<Mapping> mapping,
                        Incarnation incarnation, Duration timeout)
     : fabric_(std::move(fabric)),
       mapping_(std::move(mapping)),
@@ -51,12 +51,13 @@ bool NativeLink::try_release_mappings() {
 }
 
 void NativeLink::release_port(bool has_left) {
+  if (incarnation_ == Incarnation::none) return;
   mapping_->close();
-  if (incarnation_ != Incarnation::none && !is_released_.exchange(true))
-    fabric_->release_own_incarnation(incarnation_, has_left);
+  if (!is_released_.exchange(true)) fabric_->release_own_incarnation(incarnation_, has_left);
 }
 
 void NativeLink::detach() {
+  if (incarnation_ == Incarnation::none) return is_mapped_.store(false);
   const MappingAccessScope access_scope(*this);
   if (is_mapped()) mapping_->close();
 }

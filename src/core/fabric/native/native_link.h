@@ -13,8 +13,8 @@ namespace rackpool::native {
 // reads the port's line from the device, and all-ones from then on.
 class NativeLink final : public Link {
  public:
-  // With Incarnation::none it is an inspection link.
-  NativeLink(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
+  // With Incarnation::none it is an inspection link, which never closes `mapping`.
+  NativeLink(std::shared_ptr<NativeFabric> fabric, std::shared_ptr<Mapping> mapping,
              Incarnation incarnation, Duration timeout);
   ~NativeLink() override;
 
@@ -64,7 +64,7 @@ class NativeLink final : public Link {
   void change_permission(WordOperation& operation);
 
   std::shared_ptr<NativeFabric> fabric_;
-  std::unique_ptr<Mapping> mapping_;
+  std::shared_ptr<Mapping> mapping_;
   const MailboxLayout& layout_;
   Incarnation incarnation_;
   // An inspection link has no port, and checks words of the pool's header instead.

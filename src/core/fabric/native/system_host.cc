@@ -55,6 +55,22 @@ class SystemMapping final : public Mapping {
   std::unique_ptr<PoolMapping> mapping_;
 };
 
+// Holds a file lock, and takes no address space.
+class EmptyMapping final : public Mapping {
+ public:
+  explicit EmptyMapping(PoolFile locked_file) : locked_file_(std::move(locked_file)) {}
+
+  [[nodiscard]] bool set_writable(std::uint64_t, std::uint64_t, bool) override { return false; }
+  void close() override {
+    const std::scoped_lock lock(mutex_);
+    locked_file_.reset();
+  }
+
+ private:
+  PriorityInheritingMutex mutex_;
+  std::optional<PoolFile> locked_file_;
+};
+
 std::string read_first_line(const std::filesystem::path& path) {
   std::string line;
   std::getline(std::ifstream(path), line);
@@ -135,8 +151,9 @@ class SystemHost final : public Host {
     if (incarnation != Incarnation::none && !locked_file.try_lock_incarnation(incarnation)) {
       return make_port_conflict_error(get_node_id(incarnation));
     }
+    if (incarnation == kFencerLock) return std::make_unique<EmptyMapping>(std::move(locked_file));
     return map_file(std::move(locked_file), incarnation == Incarnation::none
-                                                ? PoolMapping::Access::none
+                                                ? PoolMapping::Access::native_host
                                                 : PoolMapping::Access::native_node);
   }
 

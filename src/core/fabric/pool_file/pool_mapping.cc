@@ -227,8 +227,9 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
   const std::uint64_t word_bytes =
       to_integer(access == Access::node ? geometry.get_segment_offset(SegmentId{0})
                                         : geometry.get_permission_offset(SegmentId{0}));
-  const std::uint64_t store_bytes =
-      access == Access::port_words ? layout.address_space + word_bytes : layout.file_bytes;
+  std::uint64_t store_bytes = layout.file_bytes;
+  if (access == Access::port_words) store_bytes = layout.address_space + word_bytes;
+  if (access == Access::native_host) store_bytes = layout.address_space;
   const int key = has_store_mapping ? get_protection_key() : kNoProtectionKey;
 
   const MappingChangeScope change_scope;

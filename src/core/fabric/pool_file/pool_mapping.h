@@ -30,6 +30,8 @@ class PoolMapping {
     none,
     // The same, for a node of a native pool.
     native_node,
+    // The same, but only in the part of the file that precedes the address space.
+    native_host,
     // Nothing, and there is no second mapping.
     read_only,
     // The same, for a node with a writer process.
