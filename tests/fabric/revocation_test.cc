@@ -27,6 +27,7 @@ Geometry make_large_rack_geometry() {
 class RevocationTest : public testing::TestWithParam<WriteMode> {
  protected:
   static constexpr int kThreadCount = 3;
+  static constexpr std::size_t kTablePageBytes = 4096;
 
   // Adds to one control word per thread, and writes lines, until the port is detached.
   int store_until_detached() const {
@@ -103,6 +104,13 @@ class RevocationTest : public testing::TestWithParam<WriteMode> {
     return late_count;
   }
 
+  // Acts on the table of node 1.
+  void zero_thread_table_page(std::size_t page_index) const {
+    const auto mapping = PoolMapping::create(PoolFile::open(pool_.get_path()).value()).value();
+    auto* const table = reinterpret_cast<std::byte*>(&mapping->get_thread_table(NodeId{1}));
+    std::fill_n(table + page_index * kTablePageBytes, kTablePageBytes, std::byte{0});
+  }
+
   std::size_t idle_thread_count_ = 0;
   const Geometry geometry_ = make_large_rack_geometry();
   const PoolOffset control_ = geometry_.get_control_offset();
@@ -133,6 +141,39 @@ TEST_P(RevocationTest, ThreadBeyondAFullThreadTableIsStopped) {
   idle_thread_count_ = ThreadTable::kSlotCount;
   EXPECT_EQ(count_late_stores(3, true, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
             0);
+}
+
+TEST_P(RevocationTest, LostThreadTableDelaysTheRevocationUntilTheNodeHasEnded) {
+  ChildProcess victim([&] { return store_until_detached(); });
+  for (int index = 0; index < kThreadCount; ++index) {
+    while (load_written_words()[index] == 0) std::this_thread::sleep_for(50us);
+  }
+  const pid_t writer_id = read_writer_process_id(pool_.get_path(), 1);
+  pause_all_threads(writer_id);
+  const Incarnation incarnation = revoker_.load_port_word(1).incarnation;
+  zero_thread_table_page(0);
+  TestPort(*fabric_, runtime_, 2).revoke_one(incarnation);
+  EXPECT_FALSE(revoker_.load_port_word(1).has_revoked(incarnation));
+  kill(writer_id, SIGCONT);
+  EXPECT_EQ(victim.wait_for_exit(), 0);
+  // The kernel may release the lock after the exit.
+  const PoolFile file = PoolFile::open(pool_.get_path()).value();
+  while (file.is_incarnation_locked(incarnation)) std::this_thread::sleep_for(1ms);
+  revoker_.revoke_one(incarnation);
+  EXPECT_TRUE(revoker_.load_port_word(1).has_revoked(incarnation));
+}
+
+TEST_P(RevocationTest, ThreadInALostPageOfTheThreadTableIsStopped) {
+#ifdef RACKPOOL_THREAD_SANITIZER
+  GTEST_SKIP() << "512 sanitized threads need too much memory";
+#endif
+  if (GetParam() != WriteMode::direct) GTEST_SKIP() << "the node's threads do not register";
+  idle_thread_count_ = kTablePageBytes / kWordBytes;
+  const auto revoke_after_loss = [&](Incarnation victim) {
+    zero_thread_table_page(1);
+    revoker_.revoke_one(victim);
+  };
+  EXPECT_EQ(count_late_stores(20, true, revoke_after_loss), 0);
 }
 
 // Shows that the trials can detect a late store.

@@ -20,6 +20,7 @@ constexpr int kThreadIdBits = 64 - kIncarnationBits;
 // The low half of `process_id` names the process of the threads, and the high half that of the
 // node. Version 0.2.0 reads and writes only the low half.
 constexpr int kNodeProcessShift = 32;
+constexpr std::size_t kFirstPageSlotCount = (4096 - offsetof(ThreadTable, slots)) / kWordBytes;
 
 pid_t get_thread_id(std::uint64_t slot) {
   return static_cast<pid_t>(slot & ((std::uint64_t{1} << kThreadIdBits) - 1));
@@ -45,14 +46,17 @@ bool append_all_threads(pid_t process_id, std::vector<pid_t>& thread_ids) {
 Incarnation get_slot_incarnation(std::uint64_t slot) { return Incarnation{slot >> kThreadIdBits}; }
 
 bool signal_threads(const ThreadTable& table, Incarnation incarnation) {
-  const auto process_id = static_cast<pid_t>(table.process_id.load());
   std::vector<pid_t> thread_ids;
   for (const auto& slot : table.slots) {
     const std::uint64_t value = slot.load();
     if (get_slot_incarnation(value) != incarnation) break;
     thread_ids.push_back(get_thread_id(value));
   }
-  if (thread_ids.size() == table.slots.size() && !append_all_threads(process_id, thread_ids))
+  // Loaded after the slots: it is zero if their first page was lost.
+  const auto process_id = static_cast<pid_t>(table.process_id.load());
+  if (process_id == 0) return false;
+  // A later page that was lost looks like the end of the slots in use.
+  if (thread_ids.size() >= kFirstPageSlotCount && !append_all_threads(process_id, thread_ids))
     return false;
   return std::ranges::count_if(thread_ids, [&](pid_t thread_id) {
            return tgkill(process_id, thread_id, SIGURG) != 0 && errno != ESRCH;

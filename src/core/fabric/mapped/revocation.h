@@ -38,7 +38,7 @@ namespace rackpool {
 // the lock of its incarnation, tens of milliseconds after its parent has reaped it.
 [[nodiscard]] bool has_process_exited(const ThreadTable& table);
 
-// Step 2. Returns false if the kernel refused to list or to signal a thread.
+// Step 2. Returns false if the table was lost, or the kernel refused to list or to signal a thread.
 [[nodiscard]] bool signal_threads(const ThreadTable& table, Incarnation incarnation);
 
 // Step 3. Returns false if the kernel refuses.
