@@ -12,8 +12,9 @@ fail, which counted as a lost race, so the victim was reused while the slot poin
 after their execution. A mismatch ends the attempt, and the victim is not retired.
 
 **Limit.** A store that hits an operand between the first verification and its compare-exchange still reaches the slot. On `tcp` that includes
-the send buffer. The slot is not restored, because the damaged word may equal that of a concurrent erase. The walker's scratch buffers, which live
-for one or two round trips, have no checksum either.
+the send buffer. The slot is not restored, because the damaged word may equal that of a concurrent erase. Any check in the node is followed by
+a load from writable memory, so only the executor could close the gap, with a checksum that the protocols lack. [A second walk](cleaner-scratch-stray-store.md)
+covers the walker's buffers.
 
 **Test.** `CleanerListTest`. Its `OperandDamagedDuringExecutionIsNotWrittenToASlot` shows the limit, and is expected to fail.
 

@@ -344,7 +344,7 @@ class NullLink final : public Link {
   Incarnation incarnation_;
 };
 
-// Forwards to `port`, and calls its hooks before the operations that they name.
+// Forwards to `port`, and calls its hooks around the operations that they name.
 class HookedPort final : public Port {
  public:
   explicit HookedPort(Port& port)
@@ -374,10 +374,12 @@ class HookedPort final : public Port {
   }
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override {
     port_.load_word_lines(lines, words);
+    after_load_word_lines(words);
   }
 
   std::function<void()> before_barrier = [] {};
   std::function<void()> before_execute_unordered = [] {};
+  std::function<void(std::span<std::uint64_t>)> after_load_word_lines = [](auto) {};
 
  private:
   void read_lines(const LineRead&) override {}
@@ -433,6 +435,16 @@ TEST_F(CleanerListTest, OperandDamagedDuringExecutionIsNotWrittenToASlot) {
   EXPECT_FALSE(cleaner_->clean_segment(victim, [] { return true; }).retired);
   const Result<std::string> result = sessions_[0].get_string({"tenant", "0"});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_error(result, ErrorCode::corrupt)), "corrupt");
+}
+
+TEST_F(CleanerListTest, DamagedBucketBufferDoesNotRetireTheVictim) {
+  // The stray stores repeat, always into the same buffer.
+  const std::uint64_t* damaged_buffer = nullptr;
+  port_->after_load_word_lines = [&](std::span<std::uint64_t> words) {
+    if (damaged_buffer == nullptr) damaged_buffer = words.data();
+    if (damaged_buffer == words.data()) std::ranges::fill(words.first(kPairSlotCount), 0);
+  };
+  clean_and_verify_values();
 }
 
 TEST_F(CleanerListTest, DamagedSlotOffsetDoesNotRetireTheVictim) {

@@ -28,6 +28,11 @@ std::uint64_t sum_checksums(std::span<const WordOperation> changes) {
   return sum;
 }
 
+// A damaged slot reads as corrupt wherever it points.
+bool needs_unlinking(const Layout& layout, Slot slot) {
+  return slot.is_committed() && slot.is_in_bounds(layout);
+}
+
 }  // namespace
 
 SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtime,
@@ -40,7 +45,8 @@ SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtim
       section_table_(sections),
       sections_(sections, sections.claim_slot()),
       damage_(damage),
-      walker_(port, layout, sections_) {}
+      walker_(port, layout, sections_),
+      verification_walker_(port, layout, sections_) {}
 
 SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim,
                                                       const std::function<bool()>& on_progress) {
@@ -57,8 +63,7 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
   const auto visit = [&](std::span<const LinkedObject> found) {
     for (const LinkedObject object : found) {
       if (!object.is_intact()) return can_continue = false;
-      // A damaged slot reads as corrupt wherever it points.
-      if (!object.slot.is_committed() || !object.slot.is_in_bounds(layout_)) continue;
+      if (!needs_unlinking(layout_, object.slot)) continue;
       pending_.push_back(object);
       pending_bytes += get_block_bytes(object.size_class);
       if (pending_bytes < kBatchBytes || victim_.get_kind() == ObjectKind::page) continue;
@@ -68,14 +73,13 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
     return can_continue = on_progress();
   };
   const SegmentRange range{layout_.get_segment_offset(victim.id), length, victim.get_kind()};
-  std::uint64_t walked_bytes = length;
-  if (has_label(victim.permission, kUntiledLabel)) {
-    walker_.search_ranges({&range, 1}, visit);
-  } else {
-    walked_bytes = walker_.walk_range(range, visit);
-  }
+  // Otherwise it could get a buffer that the first walk frees, and suffer the same stray stores.
+  if (range.kind == ObjectKind::value) verification_walker_.reserve_scratch();
+  const std::uint64_t walked_bytes = walk_victim(walker_, range, visit);
+  const bool needs_verification = range.kind == ObjectKind::value && walked_bytes == length;
 
-  if (can_continue && remove_pending()) {
+  if (can_continue && remove_pending() &&
+      (!needs_verification || verify_unlinked(range, on_progress))) {
     std::optional<SectionGuard> section(sections_);
     const bool is_claimed = check_claim();
     if (is_claimed && walked_bytes < length) {
@@ -96,6 +100,23 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
   static_cast<void>(
       port_.compare_exchange(table_.get_word_offset(victim.id, kCleanerField), claim_, 0));
   return outcome_;
+}
+
+std::uint64_t SegmentCleaner::walk_victim(SegmentWalker& walker, SegmentRange range,
+                                          const SegmentWalker::Visitor& visit) const {
+  if (!has_label(victim_.permission, kUntiledLabel)) return walker.walk_range(range, visit);
+  walker.search_ranges({&range, 1}, visit);
+  return range.size;
+}
+
+bool SegmentCleaner::verify_unlinked(SegmentRange range, const std::function<bool()>& on_progress) {
+  if (RACKPOOL_MUTANT(take_marker_as_unlinked)) return true;
+  bool is_unlinked = true;
+  const auto visit = [&](std::span<const LinkedObject> found) {
+    for (const LinkedObject& object : found) is_unlinked &= !needs_unlinking(layout_, object.slot);
+    return is_unlinked = is_unlinked && on_progress();
+  };
+  return walk_victim(verification_walker_, range, visit) == range.size && is_unlinked;
 }
 
 bool SegmentCleaner::claim_victim(const SegmentState& victim) {

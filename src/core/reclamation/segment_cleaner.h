@@ -9,6 +9,8 @@
 //    It is compared with a second load of its source, because private memory is in that box too.
 // 3. For the same reason, the lists of objects and of slot changes have checksums. A mismatch ends
 //    the attempt, so the victim is not retired.
+// 4. A segment of values is retired only after a second walk, with other buffers, has found no slot
+//    that references it.
 #pragma once
 
 #include "core/heap/segment_table.h"
@@ -65,6 +67,11 @@ class SegmentCleaner {
   bool claim_victim(const SegmentState& victim);
   // Returns whether the victim is still closed, claimed by this cleaner and not pinned.
   bool check_claim();
+  // Returns how many bytes of `range` it has walked.
+  std::uint64_t walk_victim(SegmentWalker& walker, SegmentRange range,
+                            const SegmentWalker::Visitor& visit) const;
+  // Returns whether a second walk finds `range` without a linked object.
+  bool verify_unlinked(SegmentRange range, const std::function<bool()>& on_progress);
   // Each returns whether the victim no longer holds any of the objects.
   bool remove_pending();
   bool move_objects(std::span<const LinkedObject> objects);
@@ -89,6 +96,7 @@ class SegmentCleaner {
   SectionStack sections_;
   const DamageReporter& damage_;
   SegmentWalker walker_;
+  SegmentWalker verification_walker_;
   std::optional<Segment> destination_;
   std::optional<SegmentId> last_destination_;
   std::vector<SegmentId> due_;

@@ -17,13 +17,27 @@ static_assert(kMinWindowBytes >= kMaxPrefixBytes);
 constexpr std::uint64_t kMinSkippedBytes = std::max(kSealBytes, kMaxPrefixBytes);
 constexpr std::size_t kMaxHeaderCount = 64;
 
+std::uint64_t get_max_window_bytes(const Port& port) {
+  return std::clamp(port.get_round_trip_bytes(), kCachedWindowBytes, kMaxWindowBytes);
+}
+
 }  // namespace
+
+void SegmentWalker::reserve_scratch() {
+  const std::uint64_t window_bytes = get_max_window_bytes(port_);
+  const std::size_t object_count = std::max(window_bytes / kLineBytes, kMaxHeaderCount);
+  buffer_.reserve(std::max(window_bytes, kMaxHeaderCount * kMaxPrefixBytes));
+  windows_.reserve(kMaxHeaderCount);
+  objects_.reserve(object_count);
+  buckets_.reserve(2 * object_count);
+  bucket_words_.reserve(kPairSlotCount * object_count);
+  references_.reserve(object_count);
+}
 
 std::uint64_t SegmentWalker::walk_range(SegmentRange range, const Visitor& visit) {
   const PoolOffset begin = range.offset;
   Walk walk{begin, begin + range.size, range.kind, true};
-  const std::uint64_t max_window_bytes =
-      std::clamp(port_.get_round_trip_bytes(), kCachedWindowBytes, kMaxWindowBytes);
+  const std::uint64_t max_window_bytes = get_max_window_bytes(port_);
   std::uint64_t window_bytes = kMinWindowBytes;
   while (walk.position < walk.end && !walk.is_damaged) {
     const std::uint64_t visited_bytes = walk.position - begin;

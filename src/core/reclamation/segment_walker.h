@@ -49,6 +49,8 @@ class SegmentWalker {
   SegmentWalker(Port& port, const Layout& layout, SectionStack& sections)
       : port_(port), layout_(layout), sections_(sections) {}
 
+  // Afterwards `walk_range` keeps its buffers at their addresses.
+  void reserve_scratch();
   // Passes the slots of the objects that tile `range` to `visit`, in batches and in order of
   // position. Returns how many bytes it has walked, which is less than the range only if `visit`
   // ended the walk or the next header is damaged.
