@@ -22,4 +22,4 @@ owner has finished or the word expires. No commit relies on it.
 
 **Cost.** Other writers of a reserved key wait for about two of the slow node's attempts, or up to `renew_deadline` if it dies. So do those
 of about one unrelated key in 1,000, and of most keys if an atomic publish has dozens of busy ones. The rack has one reservation at a time.
-A writer inside a section with a view does not wait, so it can still interrupt the owner. Each renewal loads one more word.
+A writer inside a section with a view [waits after that section](write-after-find-starved-a-slow-node.md). Each renewal loads one more word.

@@ -98,7 +98,8 @@ class ObjectView {
 // Keeps every version that it finds readable until it ends. Sections nest. An open section delays
 // reuse in the whole rack, and gets its node fenced after `renew_deadline`: do no I/O inside one.
 // After `find`, a call of the session that other writers interrupt for `renew_deadline` / 8 fails
-// with `timeout`, without effect.
+// with `timeout`, without effect. If a write after `find` has interrupted a starving writer of the
+// same key, the end of the section waits for that writer, for at most `renew_deadline` / 2.
 class ReadSection {
  public:
   ReadSection(const ReadSection&) = delete;

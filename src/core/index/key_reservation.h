@@ -52,6 +52,11 @@ class KeyReservation {
     clear_expired_word(word);
     return 0;
   }
+  // Whether an active reservation has exactly `filter`. It reads only private memory.
+  [[nodiscard]] bool has_active_filter(std::uint64_t filter) const {
+    const std::uint64_t word = signals_.get_value(Signal::key_reservation);
+    return is_active(word) && decode_word(word).filter == filter;
+  }
   [[nodiscard]] bool is_held() const { return !is_released_ && is_active(own_word_); }
 
   // Fails if another reservation is active. It lasts for at most `renew_deadline`.

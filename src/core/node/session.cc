@@ -69,7 +69,9 @@ ReadSection::ReadSection(detail::SessionState& session) : session_(session) {
 }
 
 ReadSection::~ReadSection() {
-  if (!session_.is_inherited()) session_.get_sections().leave();
+  if (session_.is_inherited()) return;
+  session_.get_sections().leave();
+  session_.get_writer().finish_deferred_wait();
 }
 
 Result<ObjectView> ReadSection::find(Key key) & {

@@ -286,11 +286,13 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
   const SectionStack::PacedCall call(sections_);
   commits_.clear();
   std::bitset<4096> seen_hashes;
-  const std::uint64_t reserved_filter =
-      sections_.retains_references() ? 0 : reservation_.get_foreign_filter();
+  const std::uint64_t reserved_filter = reservation_.get_foreign_filter();
   for (Publish& publish : publishes) {
     const Probe& probe = publish.commit.probe;
-    if (reservation_.contains_key(reserved_filter, probe)) continue;
+    if (reservation_.contains_key(reserved_filter, probe)) {
+      if (!sections_.retains_references()) continue;
+      deferred_filter_ = reserved_filter;
+    }
     const auto has_same_key = [&](const Commit* other) { return is_same_key(probe, other->probe); };
     if (seen_hashes[probe.hash % seen_hashes.size()] && std::ranges::any_of(commits_, has_same_key))
       continue;
@@ -453,10 +455,14 @@ template <typename Attempt>
   index_.reserve_scratch(commits.size());
   failures_ = {};
   for (int retry_count = 0;; ++retry_count) {
-    // A section that retains references cannot be renewed, so waits would get the node fenced.
-    while (has_reserved_key(reservation_.get_foreign_filter(), commits) &&
-           !sections_.retains_references() && limit.allows_retry() &&
-           member_.runtime.get_time() < deadline && member_.port.is_attached()) {
+    for (std::uint64_t filter = reservation_.get_foreign_filter();
+         has_reserved_key(filter, commits); filter = reservation_.get_foreign_filter()) {
+      // A section that retains references cannot be renewed, so waits would get the node fenced.
+      if (!sections_.try_renew()) {
+        deferred_filter_ = filter;
+        break;
+      }
+      if (member_.runtime.get_time() >= deadline || !member_.port.is_attached()) break;
       member_.runtime.sleep_for(member_.layout.parameters.tick_interval);
       failures_ = {};
     }
@@ -492,6 +498,15 @@ template <typename Attempt>
            return commit->probe.get_kind() == ObjectKind::value &&
                   reservation_.contains_key(filter, commit->probe);
          });
+}
+
+// A detached node never sees the reservation end, and the thread may have another session's read
+// section open.
+void SessionWriter::wait_for_reservation(std::uint64_t filter) const {
+  const PoolParameters& parameters = member_.layout.parameters;
+  const TimePoint deadline = member_.runtime.get_time() + parameters.renew_deadline / 2;
+  while (reservation_.has_active_filter(filter) && member_.runtime.get_time() < deadline)
+    member_.runtime.sleep_for(parameters.tick_interval);
 }
 
 std::uint64_t SessionWriter::find_busy_keys(std::span<Commit* const> commits,

@@ -26,6 +26,13 @@ class SessionWriter {
   // As in Session.
   [[nodiscard]] Status put_batch(std::span<Write> writes);
   [[nodiscard]] Status put_atomic(std::span<Write> writes);
+  // Call it after leaving a read section. A write cannot wait for another writer's key reservation
+  // while the section retains references, so it waits here instead.
+  void finish_deferred_wait() {
+    if (deferred_filter_ != 0 && !sections_.is_open()) [[unlikely]] {
+      wait_for_reservation(std::exchange(deferred_filter_, 0));
+    }
+  }
 
  private:
   // A validated write on its way to the index.
@@ -74,6 +81,7 @@ class SessionWriter {
                                 const TimePoint& deadline = TimePoint::max());
   // Whether `filter`, from KeyReservation::get_foreign_filter, has a value's key of `commits`.
   [[nodiscard]] bool has_reserved_key(std::uint64_t filter, std::span<Commit* const> commits) const;
+  void wait_for_reservation(std::uint64_t filter) const;
   // Call it after each failed attempt at `commits`, of which it reserves the busy keys in time.
   void record_failure(std::span<Commit* const> commits);
   // Returns the filter of those keys of an atomic publish whose slots have changed since the
@@ -105,6 +113,8 @@ class SessionWriter {
   std::uint64_t end_sequence_ = 0;
   // Whether the current commits have sampled the index, so that `over_quota` is final.
   bool has_sampled_index_ = false;
+  // The filter of the last reservation that a write in the open section has ignored, or zero.
+  std::uint64_t deferred_filter_ = 0;
 
   // Scratch for one call.
   std::vector<Publish> publishes_;
