@@ -16,3 +16,5 @@ deadline was rejected: one more word that a stray store could advance. An acquir
 **Cost.** None.
 
 **Limit.** While no node runs, no epoch passes. The first node after such a pause still waits for the rest of the extension, because hosts share no clock.
+The pool has the same bytes whether the holder was cut off an hour ago or a moment ago, and in the second case its command still runs. So no rule that reads only
+the pool can grant the lock sooner.

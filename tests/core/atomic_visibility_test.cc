@@ -108,6 +108,22 @@ TEST_F(AtomicVisibilityTest, SlowAmenderFailsInsteadOfAnAtomicPublish) {
   EXPECT_THAT(amender.finish(), FailsWith(ErrorCode::unavailable, "could not keep up"));
 }
 
+TEST_F(AtomicVisibilityTest, VisitorThatBecomesSlowDuringALargeBatchIsNotFenced) {
+  std::size_t visit_count = 0;
+  ScanAmender amender(*reader_, "", [&](Key, std::optional<Bytes>) {
+    if (++visit_count > 32) std::this_thread::sleep_for(50ms);
+    return Status();
+  });
+  const std::string value(200'000, 'v');
+  std::vector<Write> writes(kMaxAtomicWriteCount, {{}, to_bytes(value)});
+  for (std::size_t index = 0; index < writes.size(); ++index)
+    writes[index].key = {"other", names_.at(index)};
+  ASSERT_THAT(amender.start(), IsOk());
+  ASSERT_THAT(writer_->put_atomic(writes), IsOk());
+  EXPECT_THAT(amender.finish(), IsOk());
+  EXPECT_EQ(visit_count, writes.size());
+}
+
 TEST_F(AtomicVisibilityTest, RemovedFollowerLeavesItsSuccessorRegistered) {
   Member& member = detail::Access::get_state(*reader_).get_member();
   member.port.register_thread();

@@ -8,8 +8,9 @@ import time
 
 import pytest
 
-from known_issue_fixtures import provide_clients, run_with_timeout  # noqa: F401
+from known_issue_fixtures import provide_clients  # noqa: F401
 from rack_driver import wait_until
+from test_progress import run_slow_export
 
 CLIENT_SOURCE = "progress.cc"
 
@@ -40,20 +41,6 @@ def test_slow_survivor_fences_paused_node_within_the_lease(make_rack):
         rack.inject_fault("heal", 0)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="An atomic publish cancels an export for which it has waited 1.5 s.")
-def test_slow_export_completes_beside_atomic_publishes(make_rack, start_client):
-    rack = make_rack(1, "256MiB", "fast")
-    # The export takes the next application id.
-    export_node_id = int(start_client(rack, "publish_large_values").read_line()) + 1
-    with subprocess.Popen(rack.build_command("export", "-"), stdout=subprocess.PIPE) as export:
-        export.stdout.read(1)
-        rack.inject_fault("delay", export_node_id, by="20ms")
-        while export.stdout.read(1 << 20):
-            pass
-    assert export.returncode == 0
-
-
 @pytest.mark.deadline
 @pytest.mark.xfail(raises=AssertionError, strict=False,
                    reason="Only running nodes measure the age of a lock's extension.")
@@ -70,11 +57,7 @@ def test_first_node_takes_the_lock_of_a_long_dead_holder_at_once(make_rack):
     assert time.monotonic() - start_time < 1
 
 
-@pytest.mark.deadline
 @pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A write after `find` ignores another node's key reservation.")
-def test_erase_returns_on_slow_node_beside_writes_after_find(make_rack, start_client):
-    rack = make_rack(1, "64MiB", "fast", transport="tcp")
-    assert start_client(rack, "update_key_after_find").read_line() == "ready"
-    rack.inject_fault("delay", 0, by="20ms")
-    assert run_with_timeout(rack.build_command("erase", "key"), timeout_s=6) == 0
+                   reason="An export that lags behind atomic publishes is cancelled or fenced.")
+def test_very_slow_export_completes_beside_atomic_publishes(make_rack, start_client):
+    assert run_slow_export(make_rack, start_client, "60ms") == 0

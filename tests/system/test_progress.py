@@ -1,5 +1,7 @@
 """Calls end, and their node stays attached, beside other writers and on slow links."""
 
+import subprocess
+
 import pytest
 
 from known_issue_fixtures import TIMED_OUT, provide_clients, run_with_timeout  # noqa: F401
@@ -12,6 +14,24 @@ def test_large_get_batch_returns_beside_atomic_publishes(make_rack, start_client
     client = start_client(make_rack(1, "256MiB", "fast"), "get_batch_beside_atomic_publishes")
     assert client.read_line() == "ready"
     assert client.read_line(timeout_s=4) == "ok"
+
+
+def run_slow_export(make_rack, start_client, delay):
+    """Returns the exit code of an export with a link `delay`, beside large atomic publishes."""
+    rack = make_rack(1, "256MiB", "fast", applications=4)
+    # The export takes the next application id.
+    export_node_id = int(start_client(rack, "publish_large_values").read_line()) + 1
+    with subprocess.Popen(rack.build_command("export", "-"), stdout=subprocess.PIPE) as export:
+        export.stdout.read(1)
+        rack.inject_fault("delay", export_node_id, by=delay)
+        while export.stdout.read(1 << 20):
+            pass
+    return export.returncode
+
+
+@pytest.mark.deadline
+def test_slow_export_completes_beside_atomic_publishes(make_rack, start_client):
+    assert run_slow_export(make_rack, start_client, "20ms") == 0
 
 
 @pytest.mark.deadline
@@ -52,6 +72,14 @@ def test_atomic_publish_displaces_all_pages_in_one_attempt(make_rack, start_clie
 def test_erase_of_busy_key_returns_on_slow_node(make_rack, start_client):
     rack = make_rack(1, "64MiB", "fast", transport="tcp")
     assert start_client(rack, "update_key_and_lock").read_line() == "ready"
+    rack.inject_fault("delay", 0, by="20ms")
+    assert run_with_timeout(rack.build_command("erase", "key"), timeout_s=6) == 0
+
+
+@pytest.mark.deadline
+def test_erase_returns_on_slow_node_beside_writes_after_find(make_rack, start_client):
+    rack = make_rack(1, "64MiB", "fast", transport="tcp")
+    assert start_client(rack, "update_key_after_find").read_line() == "ready"
     rack.inject_fault("delay", 0, by="20ms")
     assert run_with_timeout(rack.build_command("erase", "key"), timeout_s=6) == 0
 

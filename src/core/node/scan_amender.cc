@@ -12,6 +12,9 @@ namespace {
 // once. It also bounds how long `finish` holds atomic publishes back.
 constexpr std::size_t kMaxChangedBytes = std::size_t{1} << 20;
 constexpr std::size_t kBatchSize = 512;
+// As much as one read section of `get_batch` loads.
+constexpr std::size_t kMaxBatchBytes = std::size_t{16} << 20;
+constexpr std::int64_t kMaxGrowthFactor = 4;
 
 }  // namespace
 
@@ -22,7 +25,8 @@ ScanAmender::ScanAmender(Session& session, std::string_view tenant, Visitor visi
       tenant_(tenant),
       visit_(std::move(visit)),
       follower_(std::make_unique<TransactionFollower>(member_.port, member_.layout)),
-      lookup_limit_(kBatchSize) {}
+      lookup_limit_(kBatchSize),
+      batch_bytes_(kMaxChangedBytes) {}
 
 ScanAmender::~ScanAmender() = default;
 
@@ -104,7 +108,9 @@ void ScanAmender::add_keys(std::span<const Slot> objects) {
 }
 
 Status ScanAmender::amend_keys() {
-  const std::size_t max_bytes = std::max(kMaxChangedBytes, changed_keys_.begin()->second);
+  const Duration target_duration = member_.layout.parameters.renew_deadline / 4;
+  const TimePoint start_time = member_.runtime.get_time();
+  const std::size_t max_bytes = std::max(batch_bytes_, changed_keys_.begin()->second);
   grow_to(buffer_, std::min(changed_bytes_, max_bytes));
   std::vector<Lookup> lookups;
   std::size_t total_bytes = 0;
@@ -121,9 +127,26 @@ Status ScanAmender::amend_keys() {
   }
   RACKPOOL_TRY(status);
   lookup_limit_ = std::min(lookup_limit_ + lookup_limit_ / 8 + 1, kBatchSize);
-  for (const Lookup& lookup : lookups) RACKPOOL_TRY(amend_key(lookup));
-  changed_keys_.erase(changed_keys_.begin(), std::next(changed_keys_.begin(), std::ssize(lookups)));
-  changed_bytes_ -= total_bytes;
+  // A visitor that has become slow must not keep the section from advancing for a large batch.
+  const TimePoint deadline = member_.runtime.get_time() + target_duration / 2;
+  std::size_t visited_bytes = 0;
+  for (const Lookup& lookup : lookups) {
+    const std::size_t block_bytes = changed_keys_.begin()->second;
+    if (visited_bytes != 0 && visited_bytes + block_bytes > kMaxChangedBytes &&
+        member_.runtime.get_time() > deadline)
+      break;
+    RACKPOOL_TRY(amend_key(lookup));
+    changed_keys_.erase(changed_keys_.begin());
+    changed_bytes_ -= block_bytes;
+    visited_bytes += block_bytes;
+  }
+  // The end of the backlog says nothing about larger batches.
+  if (changed_keys_.empty() && member_.runtime.get_time() < start_time + target_duration) return {};
+  // Each batch costs several round trips, so it gets as many bytes as fit in `target_duration`.
+  const Duration duration =
+      std::max(member_.runtime.get_time() - start_time, target_duration / kMaxGrowthFactor);
+  batch_bytes_ = std::clamp<std::size_t>(visited_bytes * (100 * target_duration / duration) / 100,
+                                         kMaxChangedBytes, kMaxBatchBytes);
   return {};
 }
 

@@ -55,8 +55,9 @@ class ScanAmender {
   Visitor visit_;
   std::unique_ptr<SectionGuard> section_;
   std::unique_ptr<TransactionFollower> follower_;
-  // How many keys `amend_keys` reads at once.
+  // How many keys, and how many bytes of their blocks, `amend_keys` reads at once.
   std::size_t lookup_limit_;
+  std::size_t batch_bytes_;
   // The block size of each tenant and name that is to be read again, and their sum.
   std::map<std::pair<std::string, std::string>, std::size_t> changed_keys_;
   std::size_t changed_bytes_ = 0;
