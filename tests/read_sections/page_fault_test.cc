@@ -2,8 +2,12 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <link.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <barrier>
@@ -23,10 +27,7 @@ namespace {
 
 using PageFaultTest = RackFixture;
 
-TEST_F(PageFaultTest, JoinMapsEachPageOfTheProgramsCode) {
-  if (madvise(nullptr, 0, MADV_POPULATE_READ) != 0) GTEST_SKIP() << "needs Linux 5.14";
-  ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte}), IsOk());
-  const Node node = get_or_throw(Node::join({.location = {.rack_directory = directory_}}));
+void expect_code_is_mapped() {
   const std::uint64_t first_page = getauxval(AT_PHDR) / getpagesize();
   const std::uint64_t end_page = reinterpret_cast<std::uintptr_t>(&etext) / getpagesize();
   std::vector<std::uint64_t> entries(end_page - first_page);
@@ -37,6 +38,37 @@ TEST_F(PageFaultTest, JoinMapsEachPageOfTheProgramsCode) {
             std::ssize(bytes));
   const auto is_absent = [](std::uint64_t entry) { return entry >> 63 == 0; };
   EXPECT_EQ(std::ranges::count_if(entries, is_absent), 0);
+}
+
+// Makes both MADV_POPULATE values fail with EINVAL, as they do before Linux 5.14.
+bool disable_populate_advice() {
+  std::array<sock_filter, 7> filter{{BPF_STMT(BPF_LD | BPF_ABS, offsetof(seccomp_data, nr)),
+                                     BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_madvise, 0, 4),
+                                     BPF_STMT(BPF_LD | BPF_ABS, offsetof(seccomp_data, args[2])),
+                                     BPF_JUMP(BPF_JMP | BPF_JEQ, MADV_POPULATE_READ, 1, 0),
+                                     BPF_JUMP(BPF_JMP | BPF_JEQ, MADV_POPULATE_WRITE, 0, 1),
+                                     BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EINVAL),
+                                     BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{filter.size(), filter.data()};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
+}
+
+TEST_F(PageFaultTest, JoinMapsEachPageOfTheProgramsCode) {
+  ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte}), IsOk());
+  const Node node = get_or_throw(Node::join({.location = {.rack_directory = directory_}}));
+  expect_code_is_mapped();
+}
+
+TEST_F(PageFaultTest, JoinMapsTheCodeWithoutPopulateAdvice) {
+  ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte}), IsOk());
+  rackpool::ChildProcess child([&] {
+    if (!disable_populate_advice()) return 2;
+    const Node node = get_or_throw(Node::join({.location = {.rack_directory = directory_}}));
+    expect_code_is_mapped();
+    return HasFailure() ? 1 : 0;
+  });
+  EXPECT_EQ(child.wait_for_exit(), 0);
 }
 
 // The child inherits the loader's lock in its locked state, and no thread that would unlock it.

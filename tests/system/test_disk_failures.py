@@ -11,6 +11,7 @@ import pytest
 
 from rack_driver import EXIT_CORRUPT, EXIT_OTHER, is_running, needs_root, wait_until
 from stored_files import Machine, zero_page
+from test_full_file_system import limit_free_space
 
 pytestmark = needs_root
 
@@ -105,7 +106,8 @@ def test_down_reports_lost_writes_and_restore_repeats_them(disk, create_rack, tm
                                                            event):
     pool_file = disk.mount_point / "pool"
     options = {"pool_file": pool_file, "transport": transport}
-    rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
+    with limit_free_space(disk.mount_point):
+        rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
     locked_pages = lock_cached_pages(pool_file)
     with disk.fail_writes():
         for key, value in VALUES.items():
@@ -146,7 +148,8 @@ def test_down_reports_lost_writes_and_restore_repeats_them(disk, create_rack, tm
 def test_file_is_refused_once_its_unwritten_pages_are_lost(disk, create_rack, transport):
     pool_file = disk.mount_point / "pool"
     options = {"pool_file": pool_file, "transport": transport}
-    rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
+    with limit_free_space(disk.mount_point):
+        rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
     with lock_cached_pages(pool_file):
         with disk.fail_writes():
             rack.put_value("key", VALUES["key-0"])

@@ -1,12 +1,14 @@
-"""A sparse pool file whose file system fills up under running nodes."""
+"""A pool file whose file system fills up under running nodes."""
 
+import contextlib
 import errno
 import random
+import shutil
 import subprocess
 
 import pytest
 
-from rack_driver import EXIT_FULL, EXIT_NOT_FOUND, needs_root, wait_until
+from rack_driver import EXIT_FULL, EXIT_NOT_FOUND, IS_SANITIZED, needs_root, wait_until
 
 MIB = 1 << 20
 
@@ -25,11 +27,45 @@ def fill_file_system(path):
     assert error.value.errno == errno.ENOSPC
 
 
+@contextlib.contextmanager
+def limit_free_space(directory):
+    """Leaves 24 MiB free, so that a larger pool file is created with sparse segments."""
+    filler_bytes = shutil.disk_usage(directory).free - 24 * MIB
+    subprocess.run(["fallocate", "-l", str(filler_bytes), directory / "filler"], check=True)
+    yield
+    (directory / "filler").unlink()
+
+
+@needs_root
+def test_new_pool_file_takes_puts_on_a_full_tmpfs(file_system, make_rack):
+    rack = make_rack(1, "32MiB", pool_file=file_system / "pool")
+    fill_file_system(file_system / "filler")
+    rack.put_value("key", bytes(MIB))
+
+
+def test_new_pool_file_is_not_sparse(make_rack, tmp_path):
+    pool_file = tmp_path / "pool"
+    make_rack(1, "64MiB", pool_file=pool_file)
+    assert pool_file.stat().st_blocks * 512 >= 64 << 20
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs madvise and ptrace")
+def test_pool_in_memory_is_refused_if_it_cannot_be_populated(create_rack):
+    rack = create_rack()
+    strace = ["strace", "-f", "--detach-on=execve", "-o", "/dev/null", "-e", "trace=madvise",
+              "-e", "inject=madvise:error=ENOMEM"]
+    result = subprocess.run([*strace, *rack.build_command("up", nodes=1, pool_size="64MiB")],
+                            capture_output=True, text=True, timeout=60)
+    assert result.returncode != 0 and "cannot allocate the pool" in result.stderr
+    assert not (rack.directory / "pool").exists()
+
+
 @needs_root
 @pytest.mark.parametrize("transport", ["file", "tcp"])
 def test_full_file_system_detaches_the_writer_and_loses_no_value(file_system, make_rack, transport):
-    rack = make_rack(nodes=2, pool_size="32MiB", pool_file=file_system / "pool",
-                     transport=transport)
+    with limit_free_space(file_system):
+        rack = make_rack(nodes=2, pool_size="32MiB", pool_file=file_system / "pool",
+                         transport=transport)
     saved_value, later_value = (random.Random(seed).randbytes(MIB) for seed in range(2))
     rack.put_value("saved", saved_value, node=0)
     node_before = rack.get_node_status(1)

@@ -7,7 +7,8 @@ import pytest
 
 from known_issue_fixtures import provide_clients  # noqa: F401
 from rack_driver import list_processes, needs_root
-from test_full_file_system import MIB, fill_file_system, mount_small_file_system  # noqa: F401
+from test_full_file_system import (  # noqa: F401
+    MIB, fill_file_system, limit_free_space, mount_small_file_system)
 
 CLIENT_SOURCE = "containment.cc"
 
@@ -64,7 +65,8 @@ def test_application_rejoins_after_writer_failure_under_a_data_limit(make_rack, 
 
 @needs_root
 def test_put_on_full_tmpfs_does_not_fence_an_idle_lock_holder(file_system, make_rack, start_client):
-    rack = make_rack(1, "60MiB", None, pool_file=file_system / "pool")
+    with limit_free_space(file_system):
+        rack = make_rack(1, "60MiB", None, pool_file=file_system / "pool")
     client = start_client(rack, "put_after_end_of_input")
     assert client.read_line() == "ready"
     with rack.spawn_command("lock", "name", "--", "sh", "-c", "echo; cat; sleep 4") as holder:

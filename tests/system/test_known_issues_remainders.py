@@ -72,12 +72,3 @@ def test_signal_to_the_process_group_reaches_the_command_once(make_rack):
         os.killpg(holder.pid, signal.SIGRTMIN)
         holder.send_signal(signal.SIGRTMIN + 1)
         assert holder.stdout.read() == b"1\n"
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="`up` does not allocate the segments of a pool file.")
-def test_new_pool_file_is_not_sparse(make_rack, tmp_path):
-    """On saturated cores, the page faults that allocate a segment can get a healthy node fenced."""
-    pool_file = tmp_path / "pool"
-    make_rack(1, "64MiB", pool_file=pool_file)
-    assert pool_file.stat().st_blocks * 512 >= 64 << 20

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "core/base/page_population.h"
+
 namespace rackpool {
 namespace {
 
@@ -61,7 +63,7 @@ std::vector<CodeSegment> select_code_segments(std::vector<CodeSegment> segments,
 
 void populate_code_pages() {
   for (const CodeSegment segment : get_selected_segments())
-    madvise(segment.data(), segment.size(), MADV_POPULATE_READ);
+    populate_pages(segment, MADV_POPULATE_READ);
 }
 
 }  // namespace rackpool

@@ -9,7 +9,7 @@ namespace rackpool {
 // Maps the code and the constants of the objects that were loaded with or before this library, up
 // to 64 MiB in all. The first use of such a page would otherwise fault, and wait for the disk or
 // for a lock that all processes of the program share. Inside a read section, that wait can get the
-// node fenced. Does nothing before Linux 5.14.
+// node fenced.
 void populate_code_pages();
 
 using CodeSegment = std::span<std::byte>;

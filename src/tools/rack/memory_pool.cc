@@ -1,9 +1,11 @@
 #include "tools/rack/memory_pool.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -13,6 +15,7 @@
 #include "core/base/cores.h"
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/base/page_population.h"
 #include "core/base/runtime.h"
 #include "core/base/units.h"
 #include "core/pool/attached_nodes.h"
@@ -94,18 +97,23 @@ Status populate_pool(const fs::path& path) {
   void* const mapping = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (mapping == MAP_FAILED) return make_system_error("cannot map the pool");
   std::atomic<std::size_t> next_offset{0};
+  std::atomic<int> error_number{0};
   std::vector<std::jthread> threads(get_core_count());
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
-      for (std::size_t offset = 0; (offset = next_offset.fetch_add(kPartBytes)) < size;) {
-        ::madvise(static_cast<std::byte*>(mapping) + offset, std::min(kPartBytes, size - offset),
-                  MADV_POPULATE_WRITE);
+      for (std::size_t offset = 0;
+           error_number == 0 && (offset = next_offset.fetch_add(kPartBytes)) < size;) {
+        const MutableBytes part(static_cast<std::byte*>(mapping) + offset,
+                                std::min(kPartBytes, size - offset));
+        if (!populate_pages(part, MADV_POPULATE_WRITE)) error_number = errno;
       }
     });
   }
   threads.clear();
   ::munmap(mapping, size);
-  return {};
+  if (error_number == 0) return {};
+  errno = error_number == EFAULT ? ENOSPC : error_number.load();
+  return make_system_error(concatenate("cannot allocate the pool's ", format_size(size)));
 }
 
 Status check_free_memory(const fs::path& path, std::uint64_t size) {
@@ -184,6 +192,24 @@ Status create_memory_pool(const fs::path& rack_directory, const PoolOptions& opt
   Status status = create_pool_behind_link(rack_directory, options);
   if (!status) std::ignore = remove_memory_pool(rack_directory);
   return status;
+}
+
+Status allocate_pool_file(const fs::path& path) {
+  // For the progress witness, and for a rack directory on the same file system.
+  constexpr std::uint64_t kReservedBytes = std::uint64_t{16} << 20;
+  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  struct stat status = {};
+  struct statfs file_system = {};
+  if (::fstat(file.get(), &status) != 0 || ::fstatfs(file.get(), &file_system) != 0)
+    return make_system_error(concatenate("cannot open ", path.native()));
+  const std::uint64_t required_bytes =
+      std::max<off_t>(status.st_size - status.st_blocks * 512, 0) + kReservedBytes;
+  if (required_bytes > file_system.f_bavail * file_system.f_frsize) return {};
+  if (file_system.f_type == TMPFS_MAGIC)
+    return required_bytes <= get_available_memory_bytes() ? populate_pool(path) : Status{};
+  if (TEMP_FAILURE_RETRY(::fallocate(file.get(), 0, 0, status.st_size)) == 0 || errno == EOPNOTSUPP)
+    return {};
+  return make_system_error(concatenate("cannot allocate the pool's ", format_size(status.st_size)));
 }
 
 bool has_memory_pool_link(const fs::path& rack_directory) {

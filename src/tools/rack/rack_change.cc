@@ -68,8 +68,9 @@ Status RackChange::load_kept_pool() {
 
 Status RackChange::create_pool_file(const fs::path& path, const PoolOptions& options) {
   RACKPOOL_TRY(create_pool(path, options));
-  if (fs::is_regular_file(path)) created_file_ = path;
-  return {};
+  if (!fs::is_regular_file(path)) return {};
+  created_file_ = path;
+  return allocate_pool_file(path);
 }
 
 Status RackChange::create_process_files(const daemon::ProcessLayout& process,
