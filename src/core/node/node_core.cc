@@ -232,7 +232,8 @@ Duration NodeCore::run_supervisor() {
     fenced_members_.push_back(member);
   }
   release_fenced_members();
-  const Duration idle_delay = is_pool_replaced_ ? kPoolCheckInterval : Worker::kUntilWoken;
+  const Duration idle_delay =
+      is_pool_replaced_ || !fenced_members_.empty() ? kPoolCheckInterval : Worker::kUntilWoken;
   if (get_member()) return idle_delay;
   return join_and_notify() ? idle_delay : get_checked(rejoin_backoff_).get_next_delay();
 }
