@@ -7,6 +7,7 @@
 #include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -15,6 +16,9 @@
 
 #include "core/base/code_pages.h"
 #include "core/base/file_descriptor.h"
+#include "core/fabric/cache/emulated_port.h"
+#include "core/fabric/mapped/mapped_fabric.h"
+#include "core/node/access.h"
 #include "fabric/child_process.h"
 
 #include "core/rack_fixture.h"
@@ -69,6 +73,55 @@ TEST_F(PageFaultTest, JoinMapsTheCodeWithoutPopulateAdvice) {
     return HasFailure() ? 1 : 0;
   });
   EXPECT_EQ(child.wait_for_exit(), 0);
+}
+
+std::int64_t count_page_faults() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt;
+}
+
+// Records the calling thread's page fault count at the end of `attach`.
+class FaultCountingFabric final : public EmulatedFabric {
+ public:
+  FaultCountingFabric(std::shared_ptr<Fabric> fabric, std::int64_t& fault_count)
+      : fabric_(std::move(fabric)), fault_count_(fault_count) {}
+
+  [[nodiscard]] const Geometry& get_geometry() const override { return fabric_->get_geometry(); }
+  Result<std::unique_ptr<Link>> attach(const AttachOptions& options) override {
+    auto link = fabric_->attach(options);
+    fault_count_ = count_page_faults();
+    return link;
+  }
+  Result<std::unique_ptr<Link>> open_inspection_link() override {
+    return fabric_->open_inspection_link();
+  }
+  Status inject_fault(NodeId /*node_id*/, LinkFault /*fault*/, Duration /*amount*/) override {
+    return {};
+  }
+
+ private:
+  std::shared_ptr<Fabric> fabric_;
+  std::int64_t& fault_count_;
+};
+
+TEST_F(PageFaultTest, FaultsBeforeTheFirstRenewalDoNotGrowWithTheCache) {
+  ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte}), IsOk());
+  const auto count_faults_after_attach = [&](std::size_t cache_bytes) {
+    std::int64_t fault_count = 0;
+    const auto open_pool = [&]() -> Result<std::shared_ptr<Fabric>> {
+      return std::make_shared<FaultCountingFabric>(
+          get_or_throw(
+              open_mapped_fabric(get_or_throw(PoolFile::open(directory_ / "pool")), nullptr)),
+          fault_count);
+    };
+    const Node node = get_or_throw(
+        detail::Access::join(open_pool, get_system_runtime(), {.cache_bytes = cache_bytes}));
+    return count_page_faults() - fault_count;
+  };
+  const std::int64_t small_cache_count = count_faults_after_attach(kMebibyte);
+  // The stamps of 256 MiB have 4,096 pages, and the tags 5,120.
+  EXPECT_LT(count_faults_after_attach(256 * kMebibyte), small_cache_count + 2048);
 }
 
 // The child inherits the loader's lock in its locked state, and no thread that would unlock it.

@@ -124,6 +124,11 @@ class Fabric {
   [[nodiscard]] virtual std::unique_ptr<Port> create_port(std::unique_ptr<Link> link,
                                                           Runtime& runtime, CacheMode cache_mode,
                                                           std::size_t cache_bytes) const = 0;
+  // `create_port` in two steps. The first allocates the cache, and needs no link. Its result may be
+  // called once, with any fabric of the same pool.
+  using PortFactory = std::function<std::unique_ptr<Port>(const Fabric&, std::unique_ptr<Link>)>;
+  [[nodiscard]] virtual PortFactory prepare_port(Runtime& runtime, CacheMode cache_mode,
+                                                 std::size_t cache_bytes) const;
   [[nodiscard]] virtual Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) = 0;
   // Records an operator's statement that the host of a fenced node, or without `node_id` that of
   // the pool process, can no longer reach the pool. A back end that revokes by itself needs none.

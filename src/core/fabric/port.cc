@@ -31,4 +31,11 @@ bool Port::is_attached() {
   return word == PortWord{incarnation_, PortState::attached}.encode();
 }
 
+Fabric::PortFactory Fabric::prepare_port(Runtime& runtime, CacheMode cache_mode,
+                                         std::size_t cache_bytes) const {
+  return [=, &runtime](const Fabric& fabric, std::unique_ptr<Link> link) {
+    return fabric.create_port(std::move(link), runtime, cache_mode, cache_bytes);
+  };
+}
+
 }  // namespace rackpool

@@ -13,17 +13,21 @@ Port& register_thread(Port& port) {
 
 }  // namespace
 
-Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtime,
-               const MemberSettings& settings)
+MemberResources::MemberResources(const Fabric& fabric, const Layout& layout, Runtime& runtime,
+                                 const JoinOptions& options)
+    : create_port(fabric.prepare_port(runtime,
+                                      options.cache_mode.value_or(layout.get_options().cache_mode),
+                                      options.cache_bytes)),
+      stamps(options.cache_bytes / (2 * kLineBytes), layout.parameters.incoherence_bound) {}
+
+Member::Member(Attachment attachment, MemberResources resources, const Layout& pool_layout,
+               Runtime& runtime, const MemberSettings& settings)
     : layout(pool_layout),
       tuning(settings.tuning),
       on_event(settings.options.on_event),
       counters(settings.counters),
       runtime(runtime),
-      owned_port(attachment.fabric->create_port(
-          std::move(attachment.link), runtime,
-          settings.options.cache_mode.value_or(layout.get_options().cache_mode),
-          settings.options.cache_bytes)),
+      owned_port(resources.create_port(*attachment.fabric, std::move(attachment.link))),
       damage(port,
              [this](PoolOffset offset, std::uint64_t size, std::string message) {
                counters->damage_count.fetch_add(1, std::memory_order_relaxed);
@@ -36,7 +40,7 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       segments(port, layout, runtime),
       heap(port, layout, segments, membership.get_sections(), [this] { sealing.wake(); }),
       page_usage(port, layout, membership.get_sections()),
-      stamps(settings.options.cache_bytes / (2 * kLineBytes), layout.parameters.incoherence_bound),
+      stamps(std::move(resources.stamps)),
       locks(port, layout, layout.locks),
       load_locks(port, layout, layout.load_locks),
       lock_queue(runtime),

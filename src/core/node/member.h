@@ -30,9 +30,19 @@ struct MemberSettings {
   std::shared_ptr<SharedCounters> counters;
 };
 
+// The parts of a Member whose initialisation grows with `cache_bytes`. They precede the attach,
+// because the lease runs from there, and nothing renews it before `Member::start`.
+struct MemberResources {
+  MemberResources(const Fabric& fabric, const Layout& layout, Runtime& runtime,
+                  const JoinOptions& options);
+
+  Fabric::PortFactory create_port;
+  StampTable stamps;
+};
+
 struct Member {
   // The calling thread has just attached the port.
-  Member(Attachment attachment, const Layout& layout, Runtime& runtime,
+  Member(Attachment attachment, MemberResources resources, const Layout& layout, Runtime& runtime,
          const MemberSettings& settings);
 
   // Connects the jobs and starts their threads. The agent thread calls `on_detached` once, and

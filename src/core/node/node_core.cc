@@ -140,14 +140,19 @@ Status NodeCore::join() {
     }
     predecessor_ = Incarnation::none;
     seen_epoch_ = {};
+    resources_.reset();
   }
   pool_id_ = layout.geometry.pool_id;
+  if (!resources_)
+    resources_ = std::make_unique<MemberResources>(*fabric, layout, runtime_, settings_.options);
   // The lease runs from the attach, and no agent renews it before `start`.
   std::optional<ScopedPriorityBoost> boost(std::in_place);
   RACKPOOL_ASSIGN(attachment, attach(*fabric, layout));
   RACKPOOL_TRY(check_pool_history(*attachment.link, layout, seen_epoch_));
 
-  auto member = std::make_shared<Member>(std::move(attachment), layout, runtime_, settings_);
+  auto member = std::make_shared<Member>(std::move(attachment),
+                                         std::move(*std::exchange(resources_, nullptr)), layout,
+                                         runtime_, settings_);
   predecessor_ = member->port.get_incarnation();
   node_id_ = member->get_id();
   rejoin_backoff_.emplace(

@@ -50,6 +50,8 @@ class NodeCore : public ProcessLocalState<NodeCore> {
   // The latest epoch that an earlier incarnation adopted.
   Epoch seen_epoch_{};
   std::optional<Backoff> rejoin_backoff_;
+  // For the next incarnation. A failed attach keeps them.
+  std::unique_ptr<MemberResources> resources_;
   // Earlier incarnations that may still have mappings of the pool.
   std::vector<std::weak_ptr<Member>> fenced_members_;
 

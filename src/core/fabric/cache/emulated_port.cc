@@ -21,12 +21,12 @@ constinit thread_local DeferredFlush deferred_flush;
 }  // namespace
 
 EmulatedPort::EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtime,
-                           CacheMode cache_mode, std::size_t cache_bytes)
+                           CacheMode cache_mode, CacheStorage storage)
     : Port(std::move(link), geometry),
       fault_word_(&kNoDirectAccess),
       end_offset_(geometry.get_end_offset()),
       loss_flag_(get_link().get_loss_flag()),
-      storage_(cache_bytes, end_offset_),
+      storage_(std::move(storage)),
       metered_link_(get_link()),
       link_cache_(storage_, metered_link_, runtime, geometry, cache_mode) {
   get_link().set_dirty_line_source([this] { return storage_.list_dirty_lines(); });

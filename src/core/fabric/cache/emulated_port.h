@@ -14,7 +14,11 @@ namespace rackpool {
 class EmulatedPort final : public Port {
  public:
   EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtime,
-               CacheMode cache_mode, std::size_t cache_bytes);
+               CacheMode cache_mode, std::size_t cache_bytes)
+      : EmulatedPort(std::move(link), geometry, runtime, cache_mode,
+                     CacheStorage(cache_bytes, geometry.get_end_offset())) {}
+  EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtime,
+               CacheMode cache_mode, CacheStorage storage);
 
   // Whether the pool is mapped, the port is attached, and no fault or latency profile is active.
   [[nodiscard]] bool is_direct() const override {
@@ -111,6 +115,15 @@ class EmulatedFabric : public Fabric {
                                                   std::size_t cache_bytes) const final {
     return std::make_unique<EmulatedPort>(std::move(link), get_geometry(), runtime, cache_mode,
                                           cache_bytes);
+  }
+  [[nodiscard]] PortFactory prepare_port(Runtime& runtime, CacheMode cache_mode,
+                                         std::size_t cache_bytes) const final {
+    const auto storage =
+        std::make_shared<CacheStorage>(cache_bytes, get_geometry().get_end_offset());
+    return [=, &runtime](const Fabric& fabric, std::unique_ptr<Link> link) {
+      return std::make_unique<EmulatedPort>(std::move(link), fabric.get_geometry(), runtime,
+                                            cache_mode, std::move(*storage));
+    };
   }
 };
 
