@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 
@@ -6,6 +7,7 @@
 #include <sstream>
 
 #include "core/base/runtime.h"
+#include "core/fabric/cache/link_cache.h"
 #include "core/fabric/cache/sequence_lock.h"
 #include "support/wait_until.h"
 
@@ -74,6 +76,25 @@ TYPED_TEST(PriorityInversionTest, WaiterThatIsBoostedDuringItsWaitRaisesTheHolde
   guard.unlock();
 }
 
+TYPED_TEST(PriorityInversionTest, WaiterPassesItsInheritedPriorityToTheHolder) {
+  std::unique_lock guard(this->lock_);
+  Mutex outer_mutex;
+  std::latch outer_mutex_locked(1);
+  const std::jthread normal_waiter([&] {
+    const std::scoped_lock outer_guard(outer_mutex);
+    outer_mutex_locked.count_down();
+    const std::scoped_lock inner_guard(this->lock_);
+  });
+  outer_mutex_locked.wait();
+  const std::jthread real_time_waiter([&] {
+    set_real_time_priority(2);
+    const std::scoped_lock outer_guard(outer_mutex);
+  });
+  EXPECT_TRUE(wait_until([] { return read_effective_priority(gettid()) == 2; }));
+  guard.unlock();
+  EXPECT_EQ(read_effective_priority(gettid()), 0);
+}
+
 TYPED_TEST(PriorityInversionTest, InheritedPriorityAndSectionBoostEndIndependently) {
   std::unique_lock guard(this->lock_);
   const std::jthread waiter = this->start_waiter(2);
@@ -112,6 +133,48 @@ TYPED_TEST(PriorityInversionTest, NormalAndRealTimeThreadsExcludeEachOther) {
   }
   threads.clear();
   EXPECT_EQ(total_count, kThreadCount * kIncrementCount);
+}
+
+// Calls `on_write` in place of each write-back.
+struct WriteCallbackLink final : Link {
+  [[nodiscard]] Incarnation get_incarnation() const override { return Incarnation::none; }
+  void execute(std::span<WordOperation> /*operations*/) override {}
+  void read_lines(std::span<const LineRead> /*reads*/) override {}
+  void write_lines(std::span<const LineWrite> /*writes*/) override { on_write(); }
+  void revoke(std::span<const Incarnation> /*incarnations*/) override {}
+  void detach() override {}
+
+  std::function<void()> on_write;
+};
+
+using WriteBackPriorityTest = PriorityInversionTest<Mutex>;
+
+// A known issue, so the assertion is expected to fail: a `writing` line records no owner.
+TEST_F(WriteBackPriorityTest, WriterOfALineHasTheWaitersPriority) {
+  const Geometry geometry{
+      .port_count = 1, .segment_count = 1, .segment_shift = 12, .control_bytes = 4096};
+  WriteCallbackLink link;
+  MeteredLink metered_link(link);
+  CacheStorage storage(4096, geometry.get_end_offset());
+  LinkCache cache(storage, metered_link, get_system_runtime(), geometry, CacheMode::fast);
+  const PoolRange line{geometry.get_segment_offset(SegmentId{0}), kLineBytes};
+  const auto flush_line = [&] {
+    cache.flush(line, /*should_invalidate=*/false);
+    cache.barrier();
+  };
+  bool has_inherited = false;
+  std::jthread waiter;
+  link.on_write = [&] {
+    waiter = std::jthread([&] {
+      set_real_time_priority(2);
+      flush_line();
+    });
+    has_inherited = wait_until([] { return read_effective_priority(gettid()) != 0; }, 300ms);
+  };
+  cache.store(line.offset, std::array<std::byte, kLineBytes>{});
+  flush_line();
+  ASSERT_TRUE(waiter.joinable());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_inherited), "has_inherited");
 }
 
 }  // namespace

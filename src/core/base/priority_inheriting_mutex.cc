@@ -18,7 +18,11 @@ constexpr int kSpinCount = 100;
 // A sleeper can be given real-time priority meanwhile, and notices that after this timeout.
 constexpr timespec kSleepTimeout{.tv_sec = 0, .tv_nsec = 20'000'000};
 
+constinit std::atomic<int> blocked_real_time_thread_count{0};
+
 }  // namespace
+
+bool has_blocked_real_time_thread() { return blocked_real_time_thread_count.load() != 0; }
 
 bool has_real_time_priority() {
   sched_param parameters{};
@@ -60,16 +64,20 @@ bool PriorityInheritingMutex::try_lock_sleeping(const timespec* deadline) {
   // A woken thread sets it again, so that its `unlock` wakes the next sleeper.
   may_have_sleepers_.store(1);
   if (try_lock()) return true;
+  const auto try_lock_with_inheritance = [&] {
+    if (syscall(SYS_futex, &owner_, FUTEX_LOCK_PI_PRIVATE, 0, deadline) != 0) return false;
+    // Acquires the previous holder's stores.
+    std::ignore = owner_.load();
+    return true;
+  };
   if (has_real_time_priority()) {
-    if (syscall(SYS_futex, &owner_, FUTEX_LOCK_PI_PRIVATE, 0, deadline) == 0) {
-      // Acquires the previous holder's stores.
-      std::ignore = owner_.load();
-      return true;
-    }
-    if (errno == ETIMEDOUT) return false;
+    ++blocked_real_time_thread_count;
+    const bool is_locked = try_lock_with_inheritance();
+    --blocked_real_time_thread_count;
+    if (is_locked || errno == ETIMEDOUT) return is_locked;
   }
-  syscall(SYS_futex, &may_have_sleepers_, FUTEX_WAIT_PRIVATE, 1, &kSleepTimeout);
-  return false;
+  return syscall(SYS_futex, &may_have_sleepers_, FUTEX_WAIT_PRIVATE, 1, &kSleepTimeout) != 0 &&
+         errno == ETIMEDOUT && has_blocked_real_time_thread() && try_lock_with_inheritance();
 }
 
 void PriorityInheritingMutex::transfer_to_real_time_waiter() {

@@ -4,7 +4,8 @@
 // Only real-time waiters queue on the priority-inheriting futex. The kernel transfers its ownership
 // to a waiter that is not running yet, so normal threads would form a convoy there, as they do with
 // PTHREAD_PRIO_INHERIT (journal/torture-findings.md). They sleep on a second futex and retry.
-// Consequently, an inherited priority is not passed on to the holder of a second mutex.
+// One whose sleep times out while a real-time thread is blocked queues too, because it may have an
+// inherited priority to pass on.
 #pragma once
 
 #include <atomic>
@@ -17,6 +18,8 @@ namespace rackpool {
 
 // Whether the calling thread has a real-time priority of its own, as opposed to an inherited one.
 [[nodiscard]] bool has_real_time_priority();
+// Whether a real-time thread of this process waits for any PriorityInheritingMutex.
+[[nodiscard]] bool has_blocked_real_time_thread();
 
 // Unlike std::mutex, it must outlive every call of `unlock`.
 class PriorityInheritingMutex {

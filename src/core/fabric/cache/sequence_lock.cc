@@ -26,7 +26,9 @@ void SequenceLock::acquire_contended(pid_t thread_id) {
        ++attempt) {
     if (attempt >= kSpinCount) {
       // Checked each time, because a read section can be boosted during its wait.
-      has_real_time_priority() ? wait_with_inheritance() : sleep_until_unlocked();
+      const bool may_be_real_time =
+          has_real_time_priority() || (attempt > kSpinCount && has_blocked_real_time_thread());
+      may_be_real_time ? wait_with_inheritance() : sleep_until_unlocked();
     }
 #ifdef __x86_64__
     __builtin_ia32_pause();
