@@ -10,15 +10,17 @@ import time
 
 import pytest
 
-from container_fixtures import create_registry  # noqa: F401
+from container_fixtures import LIBC, create_registry  # noqa: F401
 from image_builder import build_image
-from rack_driver import EXIT_OTHER, EXIT_USAGE, is_running, wait_until
+from rack_driver import EXIT_OTHER, EXIT_USAGE, is_running, list_processes, needs_root, wait_until
 from test_health import fetch_page
 
 # Positions in a pool file with at most 64 node ids.
 HOST_RECORDS, HOST_RECORD_BYTES = 0x4e000, 256
 DEPARTURES, HAS_LEFT_BIT, FENCE_TARGET_OFFSET = 0x4a000, 1 << 36, 128
 HOST_REQUESTS, HOST_REQUEST_COUNT, RELEASE_KIND = 0x2000, 8, 1
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_O_TRACEEXIT = 17, 0x4206, 0x40
 
 
 @pytest.fixture
@@ -308,3 +310,21 @@ def test_invalid_setting_is_refused(create_rack, tmp_path, setting, message):
     config = tmp_path / "rackpool.toml"
     config.write_text(f"[pool]\n{setting}\n")
     create_rack().expect_error(EXIT_USAGE, message, "pool", "--detach", "--standby", config=config)
+
+
+@needs_root
+@pytest.mark.deadline
+def test_standby_replaces_pool_process_that_cannot_be_killed(create_rack, tmp_path):
+    server, standby = create_rack(), create_rack()
+    for rack in (server, standby):
+        rack.run_command("pool", "--standby", "--detach", transport="native",
+                         pool_file=tmp_path / "pool", pool_size="32MiB")
+    [pid] = list_processes(f"rackpool-pool\0--pool-file\0{server.directory}/")
+    # The tracer holds the process at the start of its exit, as an uninterruptible sleep would.
+    LIBC.ptrace(PTRACE_SEIZE, pid, None, PTRACE_O_TRACEEXIT)
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: is_serving(standby), timeout_s=4)
+        assert os.path.exists(f"/proc/{pid}/fd/0")
+    finally:
+        LIBC.ptrace(PTRACE_DETACH, pid, None, None)

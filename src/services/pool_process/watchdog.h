@@ -1,5 +1,6 @@
 // A child of a native pool process, so that its host always has a process that can confirm its
-// death. The child also kills a pool process that hangs with a claim while a standby waits.
+// death. The child also kills a pool process that hangs with a claim while a standby waits, and
+// releases its file locks if it then fails to exit.
 #pragma once
 
 #include <filesystem>
