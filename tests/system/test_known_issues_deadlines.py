@@ -3,8 +3,6 @@
 A failed set-up calls pytest.fail, which the expected AssertionError does not cover.
 """
 
-import os
-import signal
 import time
 
 import pytest
@@ -12,24 +10,6 @@ import pytest
 from known_issue_fixtures import TIMED_OUT, provide_clients  # noqa: F401
 
 CLIENT_SOURCE = "page_loads.cc"
-
-
-@pytest.mark.deadline
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Up to a quarter of renew_deadline of a stall counts against a lease.")
-def test_stall_of_all_nodes_does_not_count_against_a_lease(make_rack):
-    rack = make_rack(2, "64MiB", None, renew_deadline="4s")
-    observer, before = rack.get_node_status(0), rack.get_node_status(1)
-    # Node 1 is silent for 3.5 s while node 0 runs, and for 1.5 s while it does not.
-    os.kill(before["pid"], signal.SIGSTOP)
-    time.sleep(3.2)
-    os.kill(observer["pid"], signal.SIGSTOP)
-    time.sleep(1.5)
-    os.kill(observer["pid"], signal.SIGCONT)
-    time.sleep(0.3)
-    os.kill(before["pid"], signal.SIGCONT)
-    after = rack.get_node_status(1)
-    assert (after["state"], after["incarnation"]) == ("live", before["incarnation"])
 
 
 @pytest.mark.deadline

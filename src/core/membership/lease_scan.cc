@@ -43,22 +43,38 @@ std::string_view to_string(ExpiryCause cause) {
 }
 
 // The agent records at most two epochs in each `tick_interval`.
-EpochHistory::EpochHistory(Duration max_age, Duration max_step, Duration tick_interval)
+EpochHistory::EpochHistory(Duration max_age, Duration max_step, Duration tick_interval,
+                           Duration min_stall)
     : max_age_(max_age),
       max_step_(max_step),
+      min_stall_(min_stall),
+      tick_period_(tick_interval),
       recent_(std::min<std::uint64_t>(2 * (max_age / tick_interval + 2), kMaxLagEpochs)) {}
 
 void EpochHistory::record(Epoch epoch, TimePoint now) {
   if (epoch == latest_.epoch) return;
-  if (RACKPOOL_MUTANT(count_whole_stall)) max_step_ = Duration::max();
-  watched_time_ += std::clamp(now - latest_.time, Duration{}, max_step_);
+  if (RACKPOOL_MUTANT(count_whole_stall)) max_step_ = min_stall_ = Duration::max();
+  if (epoch > latest_.epoch) {
+    const Duration gap = std::max(now - latest_.time, Duration{});
+    const Duration step = std::min(gap, max_step_);
+    const auto tick_count =
+        static_cast<std::int64_t>(std::min(count_lag(latest_.epoch, epoch), kMaxLagEpochs));
+    const Duration expected_gap = tick_count * std::exchange(tick_period_, gap / tick_count);
+    if (gap - expected_gap > min_stall_) stall_duration_ += step - std::min(step, expected_gap);
+    watched_time_ += step;
+  }
   latest_ = {epoch, now};
   // The bound matters only while this node's clock is stopped.
-  if (!recent_.full()) recent_.push_back({epoch, watched_time_});
-  while (!recent_.empty() && watched_time_ - recent_.front().time >= max_age_) {
+  if (!recent_.full()) recent_.push_back({epoch, watched_time_, stall_duration_});
+  while (!recent_.empty() && compute_age(recent_.front()) >= max_age_) {
     deadline_epoch_ = recent_.front().epoch;
     recent_.pop_front();
   }
+}
+
+Duration EpochHistory::compute_age(const Observation& observation) const {
+  return watched_time_ - observation.time -
+         std::min(stall_duration_ - observation.stall_duration, max_step_);
 }
 
 // Most nodes never scan, and reserved memory costs nothing until it is used.

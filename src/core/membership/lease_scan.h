@@ -14,9 +14,14 @@ namespace rackpool {
 
 // When this node saw each epoch, as far back as `max_age`. Its clock advances only with ticks, and
 // by at most `max_step` between two, so it never overestimates an age.
+//
+// A tick that is over `min_stall` later than the previous rate predicts shows that no node was
+// running. An age omits that delay, but at most `max_step` in all, so that a throttled rack still
+// fences within the lease.
 class EpochHistory {
  public:
-  EpochHistory(Duration max_age, Duration max_step, Duration tick_interval);
+  EpochHistory(Duration max_age, Duration max_step, Duration tick_interval,
+               Duration min_stall = Duration::max());
 
   // `now` must have been read after `epoch`, so that no epoch appears older than it is.
   void record(Epoch epoch, TimePoint now);
@@ -28,9 +33,17 @@ class EpochHistory {
   struct Observation {
     Epoch epoch;
     TimePoint time;
+    Duration stall_duration{};
   };
+  [[nodiscard]] Duration compute_age(const Observation& observation) const;
+
   Duration max_age_;
   Duration max_step_;
+  Duration min_stall_;
+  // The time for each epoch between the last two observations.
+  Duration tick_period_;
+  // The part of `watched_time_` in which all nodes were stalled.
+  Duration stall_duration_{};
   Observation latest_{Epoch{kAllOnes}, {}};
   // On the clock that advances with ticks.
   TimePoint watched_time_;

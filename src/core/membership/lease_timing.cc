@@ -44,6 +44,9 @@ LeaseTiming::LeaseTiming(const PoolParameters& parameters, bool has_network_late
   // A section of a dozen round trips slows down with the network. A node that still renews needs no
   // takeover and only a small rollback, so its sections get half of the slack.
   if (has_network_latency) max_lease_age += compute_slack(parameters) / 2;
+  // Without a standby ticker, a takeover also waits for two renewals.
+  min_stall =
+      compute_yield_duration({}) + (defers_renewal ? parameters.renew_deadline / 2 : Duration{});
 }
 
 // At least four renewals fit in the deadline, so one retransmission does not miss it.

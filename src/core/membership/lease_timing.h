@@ -37,6 +37,8 @@ struct LeaseTiming {
   // A longer gap between two ticks counts as this much, so that no healthy node is fenced when the
   // whole rack resumes after a stall.
   Duration max_counted_gap;
+  // A tick that is later than this exceeds any takeover, so all nodes were stalled.
+  Duration min_stall{};
   // The thread of a section gets real-time priority at this age, long before the section expires.
   Duration boost_age;
   // How long the extension of a lock outlasts its holder's revocation, at most.
