@@ -4,10 +4,14 @@ import os
 import socket
 
 import grpc
+import pytest
 
 from containerd_driver import Service
 from containerd_fixtures import build_data_image, hash_data, start_cluster  # noqa: F401
+from image_builder import build_image, build_index
 from rack_driver import needs_root, wait_until
+from registry_fixtures import Registry
+from slow_proxy import SlowProxy
 
 pytestmark = needs_root
 
@@ -53,6 +57,35 @@ def test_pulls_from_silent_registry_delay_no_other_call(cluster):
         assert all(call.cancel() for call in calls)
         threads_directory = f"/proc/{rack.get_node_status(0)['pid']}/task"
         wait_until(lambda: len(os.listdir(threads_directory)) < 200)
+
+
+@pytest.mark.parametrize("version, uses_proxy", [("1.6", False), ("1.7", True), ("2", False)])
+def test_load_inside_prepare_blocks_no_pod(cluster, tmp_path, version, uses_proxy):
+    cluster.start_rack('[registry]\nstall_timeout = "1h"', nodes=1)
+    containerd = cluster.start_containerd(0, version=version)
+    containerd.run_pod()
+    image, expected = build_data_image(1, 4_000_000)
+    manifest = image
+    if uses_proxy:
+        # containerd 1.7 selects the first entry, and the proxy has loaded the second.
+        image.platform["os.features"] = ["feature"]
+        manifest = build_index([image, build_image([{"file": b""}])])
+    with Registry(tmp_path / "slow") as registry, SlowProxy(registry.port, 50_000) as slow_proxy:
+        registry.push_image("slow", manifest)
+        reference = f"{slow_proxy.host}/slow:latest"
+        call = start_call(containerd.proxy if uses_proxy else containerd.images, "PullImage",
+                          "PullImageRequest", image={"image": reference})
+        wait_until(lambda: slow_proxy.list_request_times(image.layers[1].digest))
+        # After a removal, containerd's garbage collection waits for each Prepare call, and blocks
+        # all later ones. `--sync` runs it at once.
+        containerd.remove_pods()
+        containerd.run_ctr("leases", "create", "--id", "unused")
+        containerd.run_ctr("leases", "delete", "--sync", "unused")
+        containerd.run_pod()
+        assert not call.done()
+        slow_proxy.bytes_per_second = 1e9
+        assert call.code() == grpc.StatusCode.OK, call.details()
+        assert hash_data(containerd, reference) == expected
 
 
 def test_simultaneous_pulls_of_cold_image_all_succeed(cluster):

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "core/base/waiting.h"
 #include "services/mount/layers/inode_relocation.h"
+#include "services/snapshotter/snapshots.grpc.pb.h"
 
 namespace rackpool::snapshotter {
 namespace {
@@ -15,6 +17,26 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kRetentionTime = std::chrono::minutes(1);
 constexpr Duration kCancellationPollInterval = std::chrono::milliseconds(100);
+// A pull inside Prepare is ended if it is older than kLockProbeDelay, and containerd's snapshot
+// lock then stays unavailable for kLockProbeTimeout.
+constexpr std::chrono::seconds kLockProbeDelay{1};
+constexpr std::chrono::seconds kLockProbeTimeout{2};
+
+// containerd holds a read lock during Prepare. Once its garbage collection waits for the write
+// lock, every container's start waits too. Update takes the read lock, and then rejects the empty
+// name.
+bool is_snapshot_lock_blocked(const std::shared_ptr<grpc::Channel>& containerd_channel) {
+  grpc::ClientContext context;
+  context.AddMetadata("containerd-namespace", "k8s.io");
+  context.set_deadline(std::chrono::system_clock::now() + kLockProbeTimeout);
+  api::UpdateRequest request;
+  request.set_snapshotter("rackpool");
+  // containerd dereferences `info` without a check.
+  request.mutable_info()->set_name("");
+  api::InfoResponse response;
+  const auto stub = api::Snapshots::NewStub(containerd_channel);
+  return stub->Update(&context, request, &response).error_code() == grpc::DEADLINE_EXCEEDED;
+}
 
 // An image that does not fit would be read correctly, but from the registry again and again, so a
 // copy on the node's disk is better. A load that evicts its own pages reports none as uncached; a
@@ -39,13 +61,13 @@ std::optional<OwnedChain> Pull::find_chain(const registry::Digest& chain_id) con
   return OwnedChain{tenant, chain_id, image->manifest_digest, is_for_namespace};
 }
 
-std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
-                                                    bool is_for_namespace,
-                                                    const registry::Reference& reference,
-                                                    const registry::Credentials& credentials,
-                                                    const grpc::ServerContext& context) {
+std::shared_ptr<const Pull> ImagePuller::pull_image(
+    const std::string& tenant, bool is_for_namespace, const registry::Reference& reference,
+    const registry::Credentials& credentials, const grpc::ServerContext& context,
+    std::shared_ptr<grpc::Channel> containerd_channel) {
   std::unique_lock lock(mutex_);
-  const auto entry = running_pulls_.emplace(tenant, RunningPull{context});
+  const auto entry =
+      running_pulls_.emplace(tenant, RunningPull{context, std::move(containerd_channel)});
   pull_started_.notify_one();
   lock.unlock();
   const auto pull = std::make_shared<Pull>(Pull{tenant, reference, is_for_namespace});
@@ -83,7 +105,27 @@ void ImagePuller::stop_cancelled_pulls(const std::stop_token& stop_token) {
       if (entry.second.context.IsCancelled()) entry.second.stop_source.request_stop();
     }
     lock.unlock();
+    std::ignore = catch_exceptions([this] { stop_blocking_pulls(); });
     sleep_unless_stopped(kCancellationPollInterval, stop_token);
+  }
+}
+
+void ImagePuller::stop_blocking_pulls() {
+  const auto may_block = [max_start_time = Clock::now() - kLockProbeDelay](const auto& entry) {
+    const RunningPull& pull = entry.second;
+    return pull.containerd_channel && pull.start_time < max_start_time &&
+           !pull.stop_source.stop_requested();
+  };
+  std::unique_lock lock(mutex_);
+  const auto first_entry = std::ranges::find_if(running_pulls_, may_block);
+  if (first_entry == running_pulls_.end()) return;
+  const auto containerd_channel = first_entry->second.containerd_channel;
+  lock.unlock();
+  if (!is_snapshot_lock_blocked(containerd_channel)) return;
+  spdlog::warn("cancelling the pulls inside Prepare, because they block containerd's other calls");
+  lock.lock();
+  for (auto& entry : running_pulls_) {
+    if (may_block(entry)) entry.second.stop_source.request_stop();
   }
 }
 
@@ -117,11 +159,13 @@ Result<image::Image> ImagePuller::pull_into_store(Pull& pull,
 
 std::shared_ptr<const Pull> ImagePuller::obtain_pull(
     const registry::Digest& chain_id, const std::optional<registry::Reference>& reference,
-    const grpc::ServerContext& context) {
+    const grpc::ServerContext& context, const std::shared_ptr<grpc::Channel>& containerd_channel) {
   std::shared_ptr<const Pull> pull = find_pull(chain_id, reference);
   const bool is_new = !pull && reference;
-  if (is_new)
-    pull = pull_image(options_.tenant, /*is_for_namespace=*/false, *reference, {}, context);
+  if (is_new) {
+    pull = pull_image(options_.tenant, /*is_for_namespace=*/false, *reference, {}, context,
+                      containerd_channel);
+  }
   const std::lock_guard lock(mutex_);
   if (is_new && !context.IsCancelled()) {
     retained_pulls_.push_back({pull, Clock::now() + kRetentionTime});

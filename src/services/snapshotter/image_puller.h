@@ -2,6 +2,7 @@
 // as long as a pull or a snapshot refers to them.
 #pragma once
 
+#include <grpcpp/channel.h>
 #include <grpcpp/server_context.h>
 
 #include <condition_variable>
@@ -40,18 +41,18 @@ class ImagePuller {
       : backend_(std::move(backend)), snapshots_(snapshots), options_(options) {}
 
   // Anonymous `credentials` select those of Options::auth_file. Cancelling `context` ends the pull.
-  [[nodiscard]] std::shared_ptr<const Pull> pull_image(const std::string& tenant,
-                                                       bool is_for_namespace,
-                                                       const registry::Reference& reference,
-                                                       const registry::Credentials& credentials,
-                                                       const grpc::ServerContext& context);
+  // `containerd_channel` is for a pull inside Prepare, which also ends once it blocks containerd.
+  [[nodiscard]] std::shared_ptr<const Pull> pull_image(
+      const std::string& tenant, bool is_for_namespace, const registry::Reference& reference,
+      const registry::Credentials& credentials, const grpc::ServerContext& context,
+      std::shared_ptr<grpc::Channel> containerd_channel = nullptr);
 
   // Returns the pull that decides whether the pool serves `chain_id`: an existing one, such as the
   // proxy's, or else a new one of `reference` for Options::tenant. The new one is kept for the
   // image's further layers, for at most a minute. Returns null if there is neither.
   [[nodiscard]] std::shared_ptr<const Pull> obtain_pull(
       const registry::Digest& chain_id, const std::optional<registry::Reference>& reference,
-      const grpc::ServerContext& context);
+      const grpc::ServerContext& context, const std::shared_ptr<grpc::Channel>& containerd_channel);
 
   // Whether containerd would take different files of a successful pull for hard links of one.
   [[nodiscard]] Result<bool> has_inode_collision(const Pull& pull) const;
@@ -78,7 +79,9 @@ class ImagePuller {
  private:
   struct RunningPull {
     const grpc::ServerContext& context;
+    std::shared_ptr<grpc::Channel> containerd_channel;
     std::stop_source stop_source;
+    std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
   };
   struct RetainedPull {
     std::shared_ptr<const Pull> pull;
@@ -88,6 +91,7 @@ class ImagePuller {
   Result<image::Image> pull_into_store(Pull& pull, const registry::Credentials& credentials,
                                        const std::stop_token& stop_token);
   void stop_cancelled_pulls(const std::stop_token& stop_token);
+  void stop_blocking_pulls();
   std::shared_ptr<const Pull> find_pull(const registry::Digest& chain_id,
                                         const std::optional<registry::Reference>& reference);
   // Newest first. The caller holds `mutex_`.

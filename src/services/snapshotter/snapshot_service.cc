@@ -64,8 +64,9 @@ RpcResult<api::MountList> SnapshotService::create_snapshot(const Context& contex
 RpcResult<bool> SnapshotService::serve_layer_from_pool(const Context& context,
                                                        const api::CreateRequest& request) {
   const auto chain_id = registry::Digest::parse(get_label(request, kTargetLabel));
-  const auto pull =
-      chain_id ? puller_.obtain_pull(*chain_id, parse_image_labels(request), context) : nullptr;
+  const auto pull = chain_id ? puller_.obtain_pull(*chain_id, parse_image_labels(request), context,
+                                                   containerd_channel_)
+                             : nullptr;
   if (context.IsCancelled()) return tl::unexpected(grpc::Status::CANCELLED);
   if (!pull) {
     return record_fallback(
