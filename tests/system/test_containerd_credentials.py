@@ -92,6 +92,46 @@ def test_container_keeps_its_tenant_after_another_tenants_pull(cluster, version,
     assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"private"}
 
 
+def list_blob_repositories(registry):
+    return {request.path.split("/")[2] for request in registry.list_requests()
+            if "/blobs/" in request.path}
+
+
+@pytest.mark.parametrize("pool_state", ["full", "unreachable"])
+def test_container_keeps_its_tenant_without_pool_capacity(cluster, node, pool_state):
+    containerd, rack, registry = node[0], cluster.rack, cluster.registry
+    pod, (image, expected) = containerd.run_pod("team-alice"), build_data_image(1, 12_000_000)
+    bob_reference = registry.push_image("bob", image)
+    pull_as(containerd, "bob", bob_reference)
+    if pool_state == "full":
+        fill_pool(rack)
+    else:
+        rack.inject_fault("cut", 0)
+        wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 1)
+    image_id = pull_as(containerd, "alice", registry.push_image("private", image))
+    pull_as(containerd, "bob", bob_reference)
+    container_id = containerd.start_container(pod, image_id, SLEEP)
+    registry.reset_counters()
+    assert containerd.execute_script(container_id, "sha256sum /data") == expected
+    assert "private" in list_blob_repositories(registry)
+
+
+def test_image_volume_keeps_its_tenant_after_another_tenants_pull(cluster):
+    rack, registry = cluster.start_rack(nodes=1, pool_size="32MiB"), cluster.registry
+    containerd = cluster.start_containerd(0, version="2")
+    pod, (image, expected) = containerd.run_pod("team-alice"), build_data_image(1, 12_000_000)
+    volume_id = pull_as(containerd, "alice", registry.push_image("private", image))
+    pull_as(containerd, "bob", registry.push_image("bob", image))
+    image_id = containerd.pull_image(registry.push_image("app", build_image([BASE_LAYER])), True,
+                                     "team-alice")
+    container_id = containerd.start_container(pod, image_id, SLEEP, mounts=[
+        {"container_path": "/volume", "readonly": True, "image": {"image": volume_id}}])
+    fill_pool(rack)
+    registry.reset_counters()
+    assert containerd.execute_script(container_id, "sha256sum /volume/data")[:64] == expected[:64]
+    assert "private" in list_blob_repositories(registry)
+
+
 def test_container_with_a_corrected_tenant_survives_a_restart(cluster, node):
     containerd, (image, expected) = node[0], build_data_image(1, 12_000_000)
     image_id = pull_as(containerd, "alice", cluster.registry.push_image("private", image))

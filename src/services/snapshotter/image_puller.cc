@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
@@ -230,9 +231,17 @@ void ImagePuller::release_all_unused_images(const std::set<registry::Digest>* im
 }
 
 void ImagePuller::prepare_start(const Pull& pull) const {
-  const mount::TreeKey key{pull.tenant, pull.image->chain_id};
-  if (pull.capacity_status && backend_.mount_server->attach(key, image::Owner::tag)) {
-    backend_.mount_server->prepare_start(key);
+  if (pull.capacity_status) {
+    const mount::TreeKey key{pull.tenant, pull.image->chain_id};
+    if (backend_.mount_server->attach(key, image::Owner::tag))
+      backend_.mount_server->prepare_start(key);
+    return;
+  }
+  // The container still uses the existing pool snapshots.
+  for (const image::ImageLayer& layer : std::views::reverse(pull.image->layers)) {
+    if (snapshots_.list_snapshots(layer.chain_id).empty()) continue;
+    std::ignore = backend_.mount_server->attach({pull.tenant, layer.chain_id}, image::Owner::tag);
+    return;
   }
 }
 

@@ -66,7 +66,9 @@ class ImagePuller {
   [[nodiscard]] std::vector<OwnedChain> list_namespace_chains(const registry::Digest& chain_id);
 
   // Mounts the image of a successful pull and replays its trace, for a container that will follow.
-  // That container's start reports any failure.
+  // That container's start reports any failure. The mount keeps the tenant's record until then,
+  // even if another tenant takes the snapshots over. Without capacity in the pool, it replays
+  // nothing.
   void prepare_start(const Pull& pull) const;
 
   // Releases those of `images`, and of the images of earlier pulls, that nothing refers to. While a

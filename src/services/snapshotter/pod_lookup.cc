@@ -1,9 +1,18 @@
 #include "services/snapshotter/pod_lookup.h"
 
+#include <filesystem>
+
 #include "services/registry/json_document.h"
 #include "services/snapshotter/containerd_containers.grpc.pb.h"
 
 namespace rackpool::snapshotter {
+
+std::optional<std::string> parse_volume_pod_id(const std::string& snapshot_key) {
+  // CRI's key is "k8s.io/NUMBER/STATE_DIRECTORY/image-volumes/POD_ID/IMAGE_DIGEST".
+  const auto pod_directory = std::filesystem::path(snapshot_key).parent_path();
+  if (pod_directory.parent_path().filename() != "image-volumes") return std::nullopt;
+  return pod_directory.filename().string();
+}
 
 std::optional<PodContainer> find_pod_container(const std::shared_ptr<grpc::Channel>& channel,
                                                const grpc::ServerContext& context,
@@ -13,7 +22,8 @@ std::optional<PodContainer> find_pod_container(const std::shared_ptr<grpc::Chann
   // CRI's key is "k8s.io/NUMBER/CONTAINER_ID".
   if (!snapshot_key.starts_with("k8s.io/")) return std::nullopt;
   containers::ContainerId request;
-  request.set_id(snapshot_key.substr(snapshot_key.rfind('/') + 1));
+  const auto volume_pod_id = parse_volume_pod_id(snapshot_key);
+  request.set_id(volume_pod_id.value_or(snapshot_key.substr(snapshot_key.rfind('/') + 1)));
   const auto call_context = grpc::ClientContext::FromServerContext(context);
   call_context->AddMetadata("containerd-namespace", "k8s.io");
   call_context->set_deadline(std::chrono::system_clock::now() + kTimeout);
@@ -25,7 +35,8 @@ std::optional<PodContainer> find_pod_container(const std::shared_ptr<grpc::Chann
   const registry::Json& annotations = registry::get_member(*spec, "annotations");
   return PodContainer{
       registry::get_string_member(annotations, "io.kubernetes.cri.sandbox-namespace"),
-      registry::get_string_member(annotations, "io.kubernetes.cri.container-type") == "sandbox"};
+      !volume_pod_id && registry::get_string_member(
+                            annotations, "io.kubernetes.cri.container-type") == "sandbox"};
 }
 
 }  // namespace rackpool::snapshotter

@@ -15,6 +15,10 @@ struct PodContainer {
   bool is_sandbox = false;
 };
 
+// Returns the id of the pod's sandbox container if `snapshot_key` is that of an image volume.
+[[nodiscard]] std::optional<std::string> parse_volume_pod_id(const std::string& snapshot_key);
+
+// An image volume counts as a container of its pod.
 // Returns nullopt if `snapshot_key` is that of no CRI container, or containerd does not answer.
 [[nodiscard]] std::optional<PodContainer> find_pod_container(
     const std::shared_ptr<grpc::Channel>& channel, const grpc::ServerContext& context,

@@ -53,6 +53,9 @@ grpc::Status SnapshotService::Prepare(Context* context, const api::CreateRequest
 RpcResult<api::MountList> SnapshotService::create_snapshot(const Context& context, api::Kind kind,
                                                            const api::CreateRequest& request) {
   auto mounts = snapshots_.create_snapshot(kind, request);
+  // containerd mounts an image volume without a Mounts call, but its pod exists already.
+  if (mounts && parse_volume_pod_id(request.key()))
+    return get_tenant_mounts(context, request.key());
   if (mounts) return mounts;
   const auto ancestor = snapshots_.find_pool_snapshot(request.parent());
   if (!ancestor) return mounts;
@@ -130,13 +133,18 @@ RpcResult<void> SnapshotService::correct_tenant(const Context& context, const st
   return chain == chains.end() ? RpcResult<void>() : snapshots_.replace_mounted_chain(key, *chain);
 }
 
-grpc::Status SnapshotService::Mounts(Context* context, const api::KeyRequest* request,
-                                     api::MountList* response) {
-  if (const auto result = correct_tenant(*context, request->key()); !result) {
-    spdlog::warn("cannot change the tenant of {}: {}", registry::quote_text(request->key()),
+RpcResult<api::MountList> SnapshotService::get_tenant_mounts(const Context& context,
+                                                             const std::string& key) {
+  if (const auto result = correct_tenant(context, key); !result) {
+    spdlog::warn("cannot change the tenant of {}: {}", registry::quote_text(key),
                  result.error().error_message());
   }
-  return set_response(snapshots_.get_mounts(request->key()), response);
+  return snapshots_.get_mounts(key);
+}
+
+grpc::Status SnapshotService::Mounts(Context* context, const api::KeyRequest* request,
+                                     api::MountList* response) {
+  return set_response(get_tenant_mounts(*context, request->key()), response);
 }
 
 grpc::Status SnapshotService::Commit(Context*, const api::CommitRequest* request, api::Empty*) {

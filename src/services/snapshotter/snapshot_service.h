@@ -48,6 +48,8 @@ class SnapshotService final : public api::Snapshots::Service {
   // Prepare can only assume that a snapshot is for the latest pull of its layers. This corrects the
   // snapshot `key` if its container belongs to another.
   RpcResult<void> correct_tenant(const Context& context, const std::string& key);
+  // Returns the mounts of `key` after `correct_tenant`, whose failure it only logs.
+  RpcResult<api::MountList> get_tenant_mounts(const Context& context, const std::string& key);
 
   SnapshotStore& snapshots_;
   ImagePuller& puller_;
