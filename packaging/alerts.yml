@@ -61,7 +61,8 @@ groups:
       - alert: RackPoolPullsFailing
         expr: >-
           sum by (job) (rate(rackpool_image_pull_failures_total[10m]))
-          > 0.2 * sum by (job) (rate(rackpool_image_pulls_total[10m]))
+          > 0.2 * sum by (job) (rate(rackpool_image_pulls_total[10m])
+          + rate(rackpool_image_pull_failures_total[10m]))
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -72,7 +72,7 @@ void write_index_usage(const IndexUsage& usage, std::uint64_t capacity, MetricWr
 }
 
 void write_store_counters(const image::StoreCounters& counters, MetricWriter& writer) {
-  writer.add_counter("image_pulls_total", "Image pulls.", counters.pull_count);
+  writer.add_counter("image_pulls_total", "Image pulls that succeeded.", counters.pull_count);
   writer.add_counter("image_pull_failures_total", "Image pulls that failed.",
                      counters.failed_pull_count);
   writer.add_counter("image_layer_hits_total", "Layers found in the pool.",
