@@ -3,6 +3,7 @@
 import functools
 import os
 import re
+import signal
 import subprocess
 import time
 import uuid
@@ -14,9 +15,10 @@ from typing import Any
 import grpc  # type: ignore
 from google.protobuf import descriptor_pb2, message_factory  # type: ignore
 
-from rack_driver import RACKPOOL
+from rack_driver import RACKPOOL, list_processes
 
 CALL_TIMEOUT_S = 120
+SHIM_EXIT_TIMEOUT_S = 1
 CONTAINER_EXITED = 2
 NODE_NAMESPACE = 2
 
@@ -163,6 +165,16 @@ class Containerd:
             self.stop_process()
             for service in (self.runtime, self.images, self.proxy):
                 service.channel.close()
+            self.kill_orphaned_shims()
+
+    def kill_orphaned_shims(self) -> None:
+        """A containerd that stops while it handles a sandbox's exit can lose track of the shim."""
+        deadline = time.monotonic() + SHIM_EXIT_TIMEOUT_S
+        while pids := list_processes(f"\0-address\0{self.socket_path}\0"):
+            if time.monotonic() > deadline:
+                with suppress(ProcessLookupError):
+                    os.kill(pids[0], signal.SIGKILL)
+            time.sleep(0.02)
 
     def read_log(self) -> str:
         return (self.directory / "containerd.log").read_text(errors="replace")

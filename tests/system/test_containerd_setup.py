@@ -1,12 +1,14 @@
 """The documented procedures, with the printed settings, on each version of containerd."""
 
+import os
 import re
 import subprocess
 import tomllib
+from contextlib import closing
 
 import pytest
 
-from containerd_driver import VERSIONS, build_environment
+from containerd_driver import VERSIONS, Containerd, build_environment
 from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, POOL_LAYERS, SLEEP, USERS, build_data_image, expect_rpc_error, hash_data,
     start_cluster)
@@ -147,6 +149,18 @@ def test_down_refuses_under_running_containers(cluster, version):
     # containerd fails to stop a pod while it is still handling the exit of that pod's sandbox.
     wait_until(lambda: all(pod.state != 0 for pod in containerd.runtime.call_method(
         "ListPodSandbox", "Empty", "PodList").items))
+
+
+def test_fixture_kills_a_shim_that_containerd_does_not_know(cluster, tmp_path):
+    (tmp_path / "config.json").write_text("{}")
+    (tmp_path / "log").touch()
+    with closing(Containerd(cluster.directory / "overlayfs", cluster.sandbox_image)) as containerd:
+        subprocess.run(["containerd-shim-runc-v2", "-namespace", "k8s.io", "-id", "orphan",
+                        "-address", containerd.socket_path, "start"],
+                       cwd=tmp_path, stdin=subprocess.DEVNULL, check=True)
+        wait_until(lambda: list_processes(str(containerd.socket_path)))
+    assert list_processes(str(containerd.socket_path)) == []
+    os.unlink((tmp_path / "address").read_text().removeprefix("unix://"))
 
 
 def test_forced_down_leaves_no_shim(cluster):
