@@ -215,7 +215,9 @@ That gave 19 more mutants, and all are detected. `trust_cached_heartbeat` needs 
   A later fence or system call of the same thread completes those stores too.
 - The flushes before loads of the pool id, the standby's heartbeat and the claim of version 0.1, and that of old host requests in a new pool
   process. The simulator replaces no pool, and runs no old version.
-- The flushes in `NativeFabric::load_lines` and `load_word`. Their removal was detected, as a failed attach and a failed operator command.
+- The flush in `HostTable::load_node_words`, before the loads of departures and of the nodes' hosts. Its removal survived 10,000 seeds.
+
+The flushes in `NativeFabric::load_lines`, `HostTable::load_word` and ordered loads got their mutants later.
 
 ## Speed after these changes
 

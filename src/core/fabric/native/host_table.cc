@@ -251,7 +251,8 @@ std::uint64_t HostTable::load_standby_heartbeat() const {
 void HostTable::store_standby_heartbeat() const { store_random_word(layout_.standby_heartbeat); }
 
 std::uint64_t HostTable::load_word(std::uint64_t position) const {
-  invalidate_range(mapping_.for_loads + position, kWordBytes);
+  if (!RACKPOOL_MUTANT(trust_cached_host_word))
+    invalidate_range(mapping_.for_loads + position, kWordBytes);
   return load_cached_word(mapping_.for_loads + position);
 }
 

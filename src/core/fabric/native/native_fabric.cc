@@ -41,7 +41,8 @@ template <typename Line>
 std::vector<Line> NativeFabric::load_lines(PoolOffset offset, std::size_t count) const {
   static_assert(sizeof(Line) == kLineBytes);
   std::vector<Line> lines(count);
-  invalidate_range(device_.get_address(offset), count * kLineBytes);
+  if (!RACKPOOL_MUTANT(trust_cached_port_lines))
+    invalidate_range(device_.get_address(offset), count * kLineBytes);
   load_cached_lines(device_.get_address(offset), std::as_writable_bytes(std::span(lines)));
   return lines;
 }

@@ -104,7 +104,8 @@ void NativeLink::execute_loads(std::span<WordOperation> operations, bool is_orde
     });
   }
   for (WordOperation& operation : operations) {
-    if (is_ordered) invalidate_range(device_.get_address(operation.offset), kWordBytes);
+    if (is_ordered && !RACKPOOL_MUTANT(skip_ordered_load_flush))
+      invalidate_range(device_.get_address(operation.offset), kWordBytes);
     const std::uint64_t value = load_cached_word(device_.get_address(operation.offset));
     if (!appears_attached()) return;
     operation.result = value;
