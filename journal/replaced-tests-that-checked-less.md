@@ -13,6 +13,8 @@
 | `test_merged_config_with_an_accepted_import_uses_the_pool` | An accepted import that undoes the merge; no test ran containerd with one | Each version pulls from the pool |
 | `RejectsNearlyAllWrongHistoriesOfEveryKindOfCall` | 90%, where the documents say 95% | 95% |
 | `StrayPointerTest` on `file` | A store that reaches an open segment | Every store must fault |
+| `test_pool_that_was_deleted_at_logout_is_not_replaced[pool-file]` | A silent replacement after a logout that follows `down --keep-pool` | It has that order again |
+| `PermanentErrorOfAMirrorOrUrlIsNotRetriedAndHidesNoDenial` | An error that omits the status of the layer's URL | The message must have both statuses |
 
 **Cost.** About 6 s of test time.
 

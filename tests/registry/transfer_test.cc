@@ -307,7 +307,9 @@ TEST_F(TransferTest, PermanentErrorOfAMirrorOrUrlIsNotRetriedAndHidesNoDenial) {
   options_.hosts[mirrored.get_host()].mirrors = {"http://" + failing.get_host()};
   EXPECT_THAT(read_blob(mirrored.get_host()), FailsWith(ErrorCode::access_denied, "HTTP 403"));
   descriptor_.urls = {"http://" + failing.get_host() + "/blob"};
-  EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::access_denied, "HTTP 403"));
+  EXPECT_THAT(read_blob(server.get_host()),
+              ::testing::AllOf(FailsWith(ErrorCode::access_denied, "HTTP 403"),
+                               FailsWith(ErrorCode::access_denied, "HTTP 400")));
   EXPECT_EQ(failing.list_requests().size(), 2);
 }
 
