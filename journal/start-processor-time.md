@@ -47,8 +47,14 @@ one byte of the page that triggers the next window, and asks `cachestat` how far
 `cachestat` it requests single pages.
 
 Its first test compared a start's served and replayed bytes. On shared cores they differed in 3 of 198 runs,
-by 1 to 12 blocks, for an unknown reason. Ranges that are sent straight to the prefetch process were read
+by 1 to 12 blocks. Ranges that are sent straight to the prefetch process were read
 exactly in all 440 runs, with random and adjacent ones among them, so the test now does that.
+
+The first test was wrong: it assumed that the shell stays in the page cache, which the kernel may reclaim. With
+4 of the shell's pages dropped on the replaying node, that node served 4 blocks more than it replayed. Dropped on
+the recording node, they entered the trace, and the replaying node, which had them, served 4 fewer. Each held
+in 6 of 6 runs, and the failures had both signs too. All 400 runs on busy cores passed while `/proc/vmstat` showed no
+reclaim. The three failures have no such record, so reclaim is their likely cause, not a proven one.
 
 ## In the whole benchmark
 
