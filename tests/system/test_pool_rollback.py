@@ -7,8 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from rack_driver import EXIT_CORRUPT, EXIT_OTHER, is_running, wait_until
+from rack_driver import EXIT_CORRUPT, EXIT_OTHER, Rack, is_running, needs_root, wait_until
 from stored_files import start_rack, take_token
+from test_missing_pool import unprivileged_rack  # noqa: F401
 
 REFUSAL = "is stale"
 
@@ -99,3 +100,20 @@ def test_running_nodes_refuse_an_older_pool_that_has_no_witness(create_rack, tmp
     for node in (0, 1):
         rack.expect_error(EXIT_CORRUPT, REFUSAL, "get", "key", node=node)
     assert REFUSAL in rack.run_command("check", check=False).stdout.decode()
+
+
+@needs_root
+def test_restore_by_root_gives_the_witness_to_the_owner(unprivileged_rack):  # noqa: F811
+    rack, _ = unprivileged_rack
+    original, pool_file = (rack.directory.with_name(name) for name in ("original", "pool"))
+    start_rack(rack, original, "file").put_value("key", b"saved")
+    rack.run_command("down", reap_timeout=0)
+    original.rename(pool_file)
+    Rack(rack.directory).run_command("restore", pool_file)
+    assert start_rack(rack, pool_file, "tcp").get_value("key") == b"saved"
+    rack.run_command("down", reap_timeout=0)
+
+    # As after a restore by an earlier release.
+    os.chown(f"{pool_file}.progress", 0, 0)
+    result = rack.run_command("up", pool_file=pool_file, check=False)
+    assert result.returncode != 0 and 'pool.progress": Permission denied' in result.stderr

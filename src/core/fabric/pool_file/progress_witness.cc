@@ -88,6 +88,27 @@ FileIdentity identify_file(const PoolFile& file) {
 
 fs::path get_durable_path(const PoolFile& file) { return get_real_path(file) += ".progress"; }
 
+// Root may create the durable witness of another user's file. `check_durable_witness_access`
+// reports the result of a failure.
+void copy_owner_and_mode(const PoolFile& file, int witness_descriptor) {
+  if (struct stat status = {}; fstat(file.get_descriptor(), &status) == 0 &&
+                               fchown(witness_descriptor, status.st_uid, status.st_gid) == 0) {
+    fchmod(witness_descriptor, 0600 | (status.st_mode & 0060));
+  }
+}
+
+// The owner of `file` must not take an unreadable witness for a missing one.
+Status check_durable_witness_access(const PoolFile& file) {
+  if (struct stat status = {}; fstat(file.get_descriptor(), &status) != 0 ||
+                               status.st_uid != geteuid() || is_in_memory(file))
+    return {};
+  const fs::path path = get_durable_path(file);
+  if (struct stat status = {}; stat(path.c_str(), &status) != 0 || status.st_uid == geteuid())
+    return {};
+  if (ProcessLocalDescriptor::open(path, O_RDONLY | O_NONBLOCK) || errno != EACCES) return {};
+  return make_system_error(concatenate("cannot open ", path));
+}
+
 // The name of a witness that only has to exist, so that a full /dev/shm can hold it.
 std::uint64_t get_write_error_name(const PoolFile& file) { return ~file.get_geometry().pool_id; }
 
@@ -200,6 +221,7 @@ Status ProgressWitness::verify_progress(const PoolFile& file) {
                                                        " through /proc/thread-self/fd"));
   }
   RACKPOOL_TRY(create_volatile_directory());
+  RACKPOOL_TRY(check_durable_witness_access(file));
   const auto compare_counts = [&](const fs::path& path) -> Status {
     RACKPOOL_ASSIGN(count, read_witnessed_count(path, name));
     const std::uint64_t witnessed_count = count.value_or(0);
@@ -319,7 +341,11 @@ Status ProgressWitness::persist_progress(const PoolFile& file) {
   if (is_in_memory(file)) return {};
   const WitnessRecord record = read_progress(file);
   const fs::path path = get_durable_path(file);
-  const auto witness = ProcessLocalDescriptor::open(path, O_WRONLY | O_CREAT | O_NOFOLLOW | O_SYNC);
+  // With fs.protected_regular, O_CREAT fails for another user's file in a sticky directory.
+  const bool is_new = access(path.c_str(), F_OK) != 0;
+  const auto witness =
+      ProcessLocalDescriptor::open(path, O_WRONLY | O_NOFOLLOW | O_SYNC | (is_new ? O_CREAT : 0));
+  if (witness && is_new) copy_owner_and_mode(file, witness.get());
   if (witness && write(witness.get(), &record, sizeof record) == sizeof record &&
       fsync(ProcessLocalDescriptor::open(path.parent_path(), O_RDONLY).get()) == 0) {
     return {};
