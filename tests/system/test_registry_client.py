@@ -11,7 +11,7 @@ import tomllib
 import pytest
 
 from image_builder import build_image, build_index
-from rack_driver import BUILD_DIRECTORY, EXIT_ACCESS_DENIED, EXIT_NOT_FOUND
+from rack_driver import BUILD_DIRECTORY, EXIT_ACCESS_DENIED, EXIT_NOT_FOUND, EXIT_USAGE
 from registry_fixtures import Registry, create_certificate
 
 PROBE = BUILD_DIRECTORY / "bin/registry_probe"
@@ -149,3 +149,18 @@ def test_command_pulls_short_name_through_mirror(tmp_path, make_rack):
         rack.run_command("pull", "app")
         assert sum(request.body_bytes for request in mirror.list_requests()) > image.layer_bytes
         rack.expect_error(EXIT_NOT_FOUND, "docker.io/library/absent:latest", "pull", "absent")
+
+
+def test_registry_without_fallback_or_mirrors_is_not_contacted(tmp_path, make_rack):
+    with Registry(tmp_path / "registry") as registry:
+        reference = registry.push_image("app", build_image(LAYERS))
+        config = tmp_path / "rackpool.toml"
+        config.write_text(f'[registry.hosts."{registry.host}"]\nfall_back_to_registry = false\n')
+        make_rack(nodes=1, config=config).expect_error(EXIT_USAGE, "no mirrors", "pull", reference)
+
+
+@pytest.mark.parametrize("host", ["*", "*.example", "_default"])
+def test_wildcard_host_table_is_refused(tmp_path, create_rack, host):
+    config = tmp_path / "rackpool.toml"
+    config.write_text(f'[registry.hosts."{host}"]\nfall_back_to_registry = false\n')
+    create_rack().expect_error(EXIT_USAGE, "is not HOST", "up", config=config, pool_size="16MiB")

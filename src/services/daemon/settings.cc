@@ -222,6 +222,14 @@ Status validate_settings(const Settings& settings) {
   RACKPOOL_TRY(check_address("pool.address", settings.pool_address, ""));
   RACKPOOL_TRY(check_address("metrics.listen", settings.metrics_address, kMetricsDisabled));
   RACKPOOL_TRY(settings.fence_agent.validate_settings());
+  for (const auto& [host, options] : settings.registry.hosts) {
+    // In containerd's settings, these names match other hosts.
+    if (host != "_default" && host.find('*') == std::string::npos) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("registry.hosts: '{}' is not HOST or HOST:PORT; wildcard and "
+                                  "default tables are not supported",
+                                  host));
+  }
   if (settings.is_standby && !settings.is_native())
     return make_error(ErrorCode::invalid_argument, "--standby needs --transport native");
   return validate_cache_bytes("node.cache_size", settings.cache_bytes);

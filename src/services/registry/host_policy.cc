@@ -114,7 +114,11 @@ Result<std::vector<Endpoint>> list_endpoints(const ClientOptions& options,
     mirror.is_mirror = true;
     endpoints.push_back(std::move(mirror));
   }
-  if (endpoints.empty() || host_options.fall_back_to_registry) {
+  if (endpoints.empty() && !host_options.fall_back_to_registry) {
+    return make_error(ErrorCode::invalid_argument,
+                      "registry " + registry + " has fall_back_to_registry = false and no mirrors");
+  }
+  if (host_options.fall_back_to_registry) {
     RACKPOOL_ASSIGN(
         endpoint,
         parse_endpoint(options, registry == kDockerHub ? "registry-1.docker.io" : registry));
