@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from rack_driver import SOURCE_DIRECTORY, wait_until
+from rack_driver import EXIT_NOT_FOUND, EXIT_UNAVAILABLE, SOURCE_DIRECTORY, wait_until
 
 
 class UnitStub:
@@ -105,3 +105,21 @@ def test_commands_for_a_former_node_id_enqueue_no_unit_job(make_rack, create_uni
     assert unit.list_jobs() == []
     rack.run_command("leave", node=1)
     assert unit.list_jobs() == ["stop"]
+
+
+def test_former_node_id_is_not_a_default_target(create_rack, create_unit):
+    rack = create_rack()
+    rack.run_command("pool", "--detach", listen="127.0.0.1:0", nodes=2, pool_size="32MiB")
+    unit = create_unit(rack, "node")
+    for node in (0, 1, 0):
+        process = unit.start_process(node=node)
+        wait_until(lambda: rack.run_command("put", "key", node=node, check=False).returncode == 0)
+        (rack.directory / f"nodes/{node}/images").mkdir(exist_ok=True)
+        rack.run_command("leave", node=1 - node, check=False)
+        rack.run_command("get", "key")
+        rack.expect_error(EXIT_NOT_FOUND, "not found", "remove", "absent")
+        rack.run_command("leave")
+        assert process.wait(timeout=30) == 0
+    rack.run_command("node", "--detach", node=0)
+    rack.run_command("fault", "restart", "--all")
+    rack.expect_error(EXIT_UNAVAILABLE, "node 1 is unavailable", "get", "key", node=1)

@@ -6,6 +6,7 @@
 #include "tools/rack/launcher.h"
 #include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
+#include "tools/rack/systemd_unit.h"
 #include "tools/rack/teardown.h"
 
 namespace rackpool::cli {
@@ -57,8 +58,8 @@ class FaultCommand : public Command {
       if (!targets_all_nodes_ || !rack::has_rack_files(rack)) {
         RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
       }
-      RACKPOOL_TRY(inject_node_fault(
-          rack, targets_all_nodes_ ? rack::list_local_nodes(rack) : std::vector{options.node_id}));
+      RACKPOOL_TRY(inject_node_fault(rack, targets_all_nodes_ ? rack::list_current_nodes(rack)
+                                                              : std::vector{options.node_id}));
     }
     return 0;
   }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "tools/rack/rack_files.h"
+#include "tools/rack/systemd_unit.h"
 
 namespace rackpool::cli {
 namespace {
@@ -33,7 +34,8 @@ Result<std::vector<NodeReply>> call_image_nodes(const GlobalOptions& options,
     RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
   }
   std::vector<NodeReply> replies;
-  for (const NodeId node_id : rack::list_local_nodes(rack)) {
+  for (const NodeId node_id :
+       options.has_explicit_node ? rack::list_local_nodes(rack) : rack::list_current_nodes(rack)) {
     if (options.has_explicit_node
             ? node_id == options.node_id
             : std::filesystem::exists(rack.get_node(node_id).get_images_directory())) {

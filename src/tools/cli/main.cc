@@ -15,7 +15,7 @@
 #include "tools/cli/command.h"
 #include "tools/cli/forwarded_commands.h"
 #include "tools/rack/process.h"
-#include "tools/rack/rack_files.h"
+#include "tools/rack/systemd_unit.h"
 
 namespace rackpool::cli {
 namespace {
@@ -93,16 +93,29 @@ std::vector<std::string> extract_trailing_arguments(std::vector<std::string>& ar
   return trailing_arguments;
 }
 
+// CLI11 would take the argument after "--name=" as the option's value.
+Status check_no_empty_option_value(const std::vector<std::string>& arguments) {
+  for (const std::string& argument : arguments) {
+    if (argument == "--") break;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1)
+      return make_error(ErrorCode::invalid_argument, argument + " has an empty value");
+  }
+  return {};
+}
+
 // On a machine that runs some of a rack's nodes, the default is the first of those.
 NodeId get_default_node(const daemon::RackLayout& rack) {
-  if (daemon::check_node_exists(rack, NodeId{0})) return NodeId{0};
-  const std::vector<NodeId> node_ids = rack::list_local_nodes(rack);
+  if (daemon::check_node_exists(rack, NodeId{0}) &&
+      !rack::is_process_retired(rack.get_node(NodeId{0})))
+    return NodeId{0};
+  const std::vector<NodeId> node_ids = rack::list_current_nodes(rack);
   return node_ids.empty() ? NodeId{0} : node_ids.front();
 }
 
 // `program_arguments` is the program's name and its arguments, and a null pointer follows it.
 Result<int> run_command_line(std::span<char*> program_arguments) {
   std::vector<std::string> arguments(program_arguments.begin() + 1, program_arguments.end());
+  RACKPOOL_TRY(check_no_empty_option_value(arguments));
   GlobalOptions options;
   CLI::App parser("One page cache and one index for a rack, in a non-coherent memory pool.",
                   "rackpool");

@@ -18,6 +18,7 @@
 namespace rackpool::rack {
 namespace {
 
+constexpr int kRetiredLockFileBytes = 2;
 constexpr int kLockDescriptor = STDERR_FILENO + 1;
 
 // The functions down to execute_detached are async-signal-safe, and set errno when they fail.
@@ -97,7 +98,16 @@ std::optional<pid_t> find_process_id(const daemon::ProcessLayout& layout) {
 }
 
 void record_stop_request(const daemon::ProcessLayout& layout) {
-  std::ignore = ::truncate(layout.get_lock_file().c_str(), 1);
+  if (!is_process_retired(layout)) std::ignore = ::truncate(layout.get_lock_file().c_str(), 1);
+}
+
+void retire_process(const daemon::ProcessLayout& layout) {
+  std::ignore = ::truncate(layout.get_lock_file().c_str(), kRetiredLockFileBytes);
+}
+
+bool is_process_retired(const daemon::ProcessLayout& layout) {
+  std::error_code error;
+  return std::filesystem::file_size(layout.get_lock_file(), error) == kRetiredLockFileBytes;
 }
 
 // A stop request precedes the exit, so it is read last.

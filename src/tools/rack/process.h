@@ -59,6 +59,9 @@ void signal_child(const ChildProcess& child, int signal_number);
 void record_stop_request(const daemon::ProcessLayout& layout);
 // Whether the process of `layout` has ended without such a record.
 [[nodiscard]] bool has_process_died(const daemon::ProcessLayout& layout);
+// A stop request that also records that another node id has replaced the one of `layout`.
+void retire_process(const daemon::ProcessLayout& layout);
+[[nodiscard]] bool is_process_retired(const daemon::ProcessLayout& layout);
 
 // Takes the lock of `layout` and executes `arguments` in this process. Returns only on failure.
 [[nodiscard]] Status replace_this_process(const daemon::ProcessLayout& layout,

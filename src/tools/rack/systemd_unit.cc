@@ -2,11 +2,14 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdlib>
 
 #include "core/base/errors.h"
 #include "services/support/process.h"
+#include "tools/rack/process.h"
+#include "tools/rack/rack_files.h"
 
 namespace rackpool::rack {
 namespace {
@@ -19,6 +22,7 @@ void remove_stale_unit_records(const daemon::ProcessLayout& layout, const char* 
     const daemon::ProcessLayout sibling{entry->path()};
     if (sibling.directory.filename() != layout.directory.filename() &&
         std::filesystem::read_symlink(sibling.get_unit_link(), error) == unit_name) {
+      retire_process(sibling);
       remove_unit_record(sibling);
     }
   }
@@ -39,6 +43,13 @@ void record_unit(const daemon::ProcessLayout& layout) {
 
 void remove_unit_record(const daemon::ProcessLayout& layout) {
   ::unlink(layout.get_unit_link().c_str());
+}
+
+std::vector<NodeId> list_current_nodes(const daemon::RackLayout& rack) {
+  std::vector<NodeId> node_ids = list_local_nodes(rack);
+  const auto is_retired = [&](NodeId id) { return is_process_retired(rack.get_node(id)); };
+  if (!std::ranges::all_of(node_ids, is_retired)) std::erase_if(node_ids, is_retired);
+  return node_ids;
 }
 
 bool has_unit(const daemon::ProcessLayout& layout) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "rackpool/result.h"
 #include "services/daemon/layout.h"
@@ -13,6 +14,9 @@ namespace rackpool::rack {
 void record_unit(const daemon::ProcessLayout& layout);
 // For a start outside any unit.
 void remove_unit_record(const daemon::ProcessLayout& layout);
+
+// The local nodes without a unit's former ids, unless only those exist.
+[[nodiscard]] std::vector<NodeId> list_current_nodes(const daemon::RackLayout& rack);
 
 // Whether a unit made the last start of the process of `layout`.
 [[nodiscard]] bool has_unit(const daemon::ProcessLayout& layout);
