@@ -132,3 +132,51 @@ def test_export_on_a_block_device_imports_from_an_image_file(rack, tmp_path, is_
         subprocess.run(rack.build_command("import", "-" if is_standard_input else image_path),
                        stdin=image_file, check=True)
     assert rack.get_value("key") == b"saved"
+
+
+def test_export_refuses_to_replace_a_pool_file(make_rack, tmp_path):
+    pool_file = tmp_path / "pool"
+    rack = make_rack(1, "16MiB", pool_file=pool_file)
+    rack.put_value("key", b"saved")
+    for path in (pool_file, rack.directory / "pool"):
+        rack.expect_error(EXIT_USAGE, "is a pool file", "export", "--all-tenants", path)
+    assert rack.get_value("key") == b"saved"
+    (tmp_path / "truncated").write_bytes(b"RackPool export\n".ljust(MIB, b"\0"))
+    rack.run_command("export", tmp_path / "truncated")
+
+
+@pytest.mark.parametrize("path", ["/dev/stdout", "/dev/fd/1", "/dev/stderr"])
+def test_export_appends_to_a_named_descriptor(rack, tmp_path, path):
+    rack.put_value("key", b"saved")
+    backup = tmp_path / "backup"
+    backup.write_bytes(b"earlier")
+    with backup.open("ab") as output:
+        subprocess.run(rack.build_command("export", path), stdout=output, stderr=output, check=True)
+    assert backup.read_bytes() == b"earlier" + rack.run_command("export", "-").stdout
+
+
+def test_export_to_standard_error_can_be_imported(rack):
+    rack.put_value("key", b"saved")
+    export = subprocess.check_output(rack.build_command("export", "-"), stderr=subprocess.STDOUT)
+    assert export == rack.run_command("export", "-").stdout
+    rack.run_command("erase", "key")
+    released_export = export + b"Exported values: 1\n"
+    rack.run_command("import", "-", input=released_export)
+    assert rack.get_value("key") == b"saved"
+    rack.expect_error(EXIT_CORRUPT, "more bytes follow", "import", "-",
+                      input=(2 * released_export).ljust(512, b"\0"))
+
+
+def test_import_refuses_concatenated_padded_exports(rack, tmp_path):
+    rack.put_value("key", b"saved")
+    export = rack.run_command("export", "-").stdout
+    for padded_bytes in (512, MIB // 4, MIB):
+        (tmp_path / "backup").write_bytes(2 * export.ljust(padded_bytes, b"\0"))
+        rack.expect_error(EXIT_CORRUPT, "more bytes follow", "import", tmp_path / "backup")
+
+
+def test_empty_option_value_does_not_consume_the_next_argument(rack):
+    rack.put_value("--key=", b"saved")
+    export = rack.run_command("export", "-").stdout
+    rack.expect_error(EXIT_USAGE, "--tenant= has an empty value", "import", "--tenant=",
+                      "--all-tenants", "-", input=export)

@@ -1,6 +1,7 @@
 // rackpool export and import.
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 
 #include <atomic>
@@ -12,6 +13,7 @@
 #include "core/base/segment_packing.h"
 #include "core/base/units.h"
 #include "core/node/access.h"
+#include "core/pool/stored_pool.h"
 #include "services/support/file_replacement.h"
 #include "tools/cli/backup_export.h"
 #include "tools/cli/parallel_sessions.h"
@@ -52,6 +54,41 @@ fs::path resolve_output_path(const fs::path& path) {
   if (fs::exists(path)) return fs::canonical(path);
   if (!fs::is_symlink(path)) return fs::absolute(path);
   return resolve_output_path(path.parent_path() / fs::read_symlink(path));
+}
+
+// An export, like other text, may start with a pool's magic number, "RackPool". Only in a pool does
+// a format version follow, whose highest byte is zero.
+bool is_pool_file(const fs::path& path) {
+  const File file(std::fopen(path.c_str(), "re"), std::fclose);
+  std::array<char, 2 * sizeof(std::uint64_t)> prefix{};
+  return file && std::fread(prefix.data(), prefix.size(), 1, file.get()) == 1 &&
+         prefix.back() == 0 && has_pool_header(path);
+}
+
+// Returns the descriptor that `path` names, as /dev/stdout and /dev/fd/N do. `path` exists.
+std::optional<int> find_named_descriptor(const fs::path& path) {
+  if (!fs::is_symlink(path)) return std::nullopt;
+  if (std::error_code error; fs::equivalent(path.parent_path(), "/proc/self/fd", error))
+    return std::stoi(path.filename());
+  return find_named_descriptor(path.parent_path() / fs::read_symlink(path));
+}
+
+// Writes at the offset of `descriptor`. One with FD_CLOEXEC was not inherited, and is refused.
+Status write_to_descriptor(int descriptor, const std::string& name,
+                           const std::function<Status(std::FILE*)>& write) {
+  if (::fcntl(descriptor, F_GETFD) != 0)
+    return make_error(ErrorCode::io_error, "cannot open " + name + ": no inherited descriptor");
+  const File file(::fdopen(::dup(descriptor), "w"), std::fclose);
+  return file ? write_durably(file.get(), name, write) : make_system_error("cannot open " + name);
+}
+
+// Whether text on standard error would become part of `file`, as under nohup.
+bool receives_standard_error(std::FILE* file) {
+  struct stat file_status = {};
+  struct stat error_status = {};
+  return ::fstat(::fileno(file), &file_status) == 0 && ::fstat(STDERR_FILENO, &error_status) == 0 &&
+         file_status.st_dev == error_status.st_dev && file_status.st_ino == error_status.st_ino &&
+         !S_ISCHR(file_status.st_mode);
 }
 
 // Replaces a regular file only once `write` has succeeded and its bytes are durable.
@@ -140,8 +177,14 @@ class BackupCommand : public Command {
 class ExportCommand : public BackupCommand {
   Status transfer_values(Node& node, const GlobalOptions& options) override {
     const std::string tenant = has_all_tenants_ ? "" : options.tenant;
-    const bool replaces_file = path_ != "-" && fs::is_regular_file(path_);
+    const bool is_regular = path_ != "-" && fs::is_regular_file(path_);
     const bool is_device = path_ != "-" && fs::is_block_file(path_);
+    if ((is_regular || is_device) && is_pool_file(path_)) {
+      return make_error(ErrorCode::invalid_argument,
+                        path_ + " is a pool file, which the export would overwrite");
+    }
+    const std::optional<int> descriptor = is_regular ? find_named_descriptor(path_) : std::nullopt;
+    const bool replaces_file = is_regular && !descriptor;
     const std::optional<std::string> earlier_tenant =
         replaces_file || is_device ? read_earlier_tenant() : std::nullopt;
     if (earlier_tenant && !has_all_tenants_ && !options.has_explicit_tenant)
@@ -152,7 +195,9 @@ class ExportCommand : public BackupCommand {
     const fs::path spool_directory =
         is_file ? resolve_output_path(path_).parent_path() : fs::temp_directory_path(ignored);
     Result<ExportSummary> summary;
+    bool shares_standard_error = false;
     const auto write_export = [&](std::FILE* file) -> Status {
+      shares_standard_error = receives_standard_error(file);
       const std::string name = overwrites_device ? "a file in " + spool_directory.native() : path_;
       BackupWriter writer(file, file == stdout ? "standard output" : name);
       summary = export_values(node, tenant, writer, spool_directory);
@@ -161,9 +206,12 @@ class ExportCommand : public BackupCommand {
       return replaces_file || overwrites_device ? summary->completeness : Status();
     };
     RACKPOOL_TRY(path_ == "-"        ? write_durably(stdout, "standard output", write_export)
+                 : descriptor        ? write_to_descriptor(*descriptor, path_, write_export)
                  : overwrites_device ? overwrite_block_device(path_, write_export)
                                      : write_file_atomically(path_, write_export));
-    std::cerr << "Exported values: " << summary->value_count << '\n';
+    // This also discards the error message for `completeness`, which would damage the export.
+    if (shares_standard_error) std::cerr.setstate(std::ios::failbit);
+    std::cerr << kExportSummaryPrefix << summary->value_count << '\n';
     return summary->completeness;
   }
 

@@ -33,18 +33,37 @@ std::uint64_t compute_checksum(std::string_view payload, std::uint64_t previous_
   return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_checksum);
 }
 
+// Earlier releases appended their summary line to an export that was also their standard error.
+// Returns the size of that line at the start of `text`, or 0.
+std::size_t measure_summary_line(std::string_view text) {
+  if (!text.starts_with(kExportSummaryPrefix)) return 0;
+  const std::size_t end = text.find_first_not_of("0123456789", kExportSummaryPrefix.size());
+  return end != std::string_view::npos && text[end] == '\n' ? end + 1 : 0;
+}
+
 // The rest of a block device's capacity may follow an export, also in a pipe or a copy, which then
-// ends with a whole sector. A second export may not, since its values would be ignored.
+// ends with a whole sector. A second export may not, directly or at the start of any later sector,
+// since its values would be ignored.
 // Advances `offset`, the position in `file`, by the bytes that it reads.
 bool has_valid_remainder(std::FILE* file, std::uint64_t& offset) {
   constexpr std::uint64_t kSectorBytes = 512;
   if (struct stat status{}; ::fstat(::fileno(file), &status) == 0 && S_ISBLK(status.st_mode))
     return true;
   std::string buffer(kBackupBlockBytes, 0);
-  const std::uint64_t export_bytes = offset;
-  while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), file)) {
-    if (std::exchange(offset, offset + size) == export_bytes && buffer.starts_with(kMagic))
-      return false;
+  std::uint64_t export_bytes = offset;
+  // Each read ends at a sector boundary, so that none splits kMagic.
+  while (const std::size_t size =
+             std::fread(buffer.data(), 1, buffer.size() - offset % kSectorBytes, file)) {
+    const std::string_view chunk(buffer.data(), size);
+    if (offset == export_bytes) {
+      export_bytes += measure_summary_line(chunk);
+      if (chunk.substr(export_bytes - offset).starts_with(kMagic)) return false;
+    }
+    for (std::size_t index = (kSectorBytes - offset % kSectorBytes) % kSectorBytes; index < size;
+         index += kSectorBytes) {
+      if (chunk.substr(index).starts_with(kMagic)) return false;
+    }
+    offset += size;
   }
   return offset == export_bytes || offset % kSectorBytes == 0;
 }

@@ -32,6 +32,9 @@ using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 // A payload is complete once it has this size.
 inline constexpr std::size_t kBackupBlockBytes = 256 << 10;
 
+// Of the line that `export` prints to standard error. The value count follows.
+inline constexpr std::string_view kExportSummaryPrefix = "Exported values: ";
+
 struct BackupRecord {
   Key key;
   // Without one, the record erases the key.
