@@ -4,6 +4,7 @@
 #include "core/node/session_state.h"
 #include "core/page_cache/alias_flusher.h"
 #include "core/page_cache/page_pins.h"
+#include "core/pool/pool_counters.h"
 #include "core/rack_fixture.h"
 #include "rackpool/page_cache.h"
 
@@ -21,15 +22,17 @@ constexpr std::uint64_t kOtherHost = 2;
 constexpr std::size_t kPageBytes = 64 << 10;
 // It is in the second plane of the pin table.
 constexpr std::uint32_t kLastNode = 65;
+constexpr PoolOptions kOptions{.pool_bytes = 64 * kMebibyte,
+                               .node_count = kLastNode + 1,
+                               .renew_deadline = 10s,
+                               .is_native = true};
 
 class PinTest : public RackFixture {
  protected:
+  virtual Status format_pool() { return create_pool(directory_ / "pool", kOptions); }
+
   void SetUp() override {
-    ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte,
-                                                  .node_count = kLastNode + 1,
-                                                  .renew_deadline = 10s,
-                                                  .is_native = true}),
-                IsOk());
+    ASSERT_THAT(format_pool(), IsOk());
     const auto host = get_or_throw(native::open_system_host(directory_ / "pool"));
     address_space_position_ = PoolFileLayout(host->get_geometry()).address_space;
     server_ = get_or_throw(native::MailboxServer::start(host));
@@ -63,6 +66,29 @@ class PinTest : public RackFixture {
         .seekg(static_cast<std::streamoff>(address_space_position_ + offset))
         .read(bytes.data(), std::ssize(bytes));
     return bytes == make_value(seed, size);
+  }
+
+  static Layout get_layout(Session& session) {
+    return detail::Access::get_state(session).get_member().layout;
+  }
+
+  void zero_bytes(PoolOffset offset, std::size_t size) const {
+    std::fstream(directory_ / "pool")
+            .seekp(static_cast<std::streamoff>(address_space_position_ + to_integer(offset)))
+        << std::string(size, '\0');
+  }
+
+  void zero_page(PoolOffset offset) const {
+    zero_bytes(PoolOffset{to_integer(offset) / kDevicePageBytes * kDevicePageBytes},
+               kDevicePageBytes);
+  }
+
+  static void fill_pool_with_values(Session& session) {
+    const std::string value = make_value(1, 500'000);
+    Result<Version> version;
+    for (int index = 0; version; ++index)
+      version = session.put({"other", std::to_string(index)}, to_bytes(value));
+    EXPECT_THAT(version, FailsWith(ErrorCode::full));
   }
 
   std::uint64_t address_space_position_ = 0;
@@ -110,6 +136,94 @@ TEST_F(PinTest, PinOutlivesItsNodeAndOnlyItsHostOrAnOperatorReleasesIt) {
   ASSERT_THAT(release_pins(session, std::nullopt), IsOk());
   expect_all_free();
   EXPECT_THAT(insert_and_pin(session, kOtherHost, 0), IsOk());
+}
+
+TEST_F(PinTest, PinAndItsHostSurviveALostPageOfEitherReplica) {
+  Node node = join_node(kLastNode);
+  Session session = get_or_throw(node.open_session());
+  const Layout layout = get_layout(session);
+  std::uint64_t offset = 0;
+  for (const std::uint64_t stride_bytes : {layout.pin_replica_stride_bytes, std::uint64_t{0}}) {
+    ASSERT_THAT(release_pins(session, kHost), IsOk());
+    EXPECT_EQ(get_status().pinned_bytes, 0);
+    offset = get_or_throw(insert_and_pin(session, kHost, 0));
+    zero_page(layout.pin_hosts + stride_bytes);
+    zero_page(PoolOffset{to_integer(layout.lock_names) - 1} + stride_bytes);
+    EXPECT_THAT(insert_and_pin(session, kOtherHost, 0), FailsWith(ErrorCode::conflict));
+    ASSERT_THAT(release_pins(session, kOtherHost), IsOk());
+    EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
+  }
+  fill_pool_with_values(session);
+  EXPECT_TRUE(has_page_at(offset, 0));
+  ASSERT_THAT(release_pins(session, kHost), IsOk());
+  EXPECT_EQ(get_status().pinned_bytes, 0);
+}
+
+TEST_F(PinTest, PinOfAnUnlinkedPageSurvivesALostPermissionWord) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const Layout layout = get_layout(session);
+  const SealedRange range = get_or_throw(insert_and_verify(session, kHost, 0));
+  // The next verification unlinks the page, whose first 30,000 bytes stay intact.
+  zero_bytes(PoolOffset{range.offset + 30'000}, kWordBytes);
+  ASSERT_THAT(insert_and_pin(session, kHost, 0), FailsWith(ErrorCode::not_found));
+  node.leave();
+  zero_bytes(layout.geometry.get_permission_offset(SegmentId{range.segment_index}), kWordBytes);
+
+  Node successor = join_node(0);
+  session = get_or_throw(successor.open_session());
+  fill_pool_with_values(session);
+  EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
+  EXPECT_TRUE(has_page_at(range.offset, 0, 30'000));
+}
+
+// The layout of a pool that release 0.2.0 created.
+class UnpaddedPinTest : public PinTest {
+  Status format_pool() override {
+    const Layout layout = get_or_throw(
+        plan_pool(kOptions, get_system_runtime().get_random() | 1, 1, {.has_lock_names = false})
+            .and_then(Layout::parse));
+    return create_pool_file(directory_ / "pool", layout.geometry, layout.get_initial_fill(),
+                            make_initial_tokens(layout));
+  }
+};
+
+TEST_F(UnpaddedPinTest, PinSurvivesALostPageAndTheLoadHistoryPinsNothing) {
+  Node node = join_node(kLastNode);
+  Session session = get_or_throw(node.open_session());
+  const std::uint64_t offset = get_or_throw(insert_and_pin(session, kHost, 0));
+  // These loads select each entry of the load history about three times.
+  std::string page(kMebibyte / 2, 'p');
+  for (int index = 1; index < 400; ++index)
+    get_or_throw(
+        page_cache::insert_page(session, {"t", std::to_string(index)}, to_mutable_bytes(page)));
+  const Layout layout = get_layout(session);
+  zero_bytes(layout.pin_hosts, layout.index.offset - layout.pin_hosts);
+  EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
+  fill_pool_with_values(session);
+  EXPECT_TRUE(has_page_at(offset, 0));
+  ASSERT_THAT(
+      PagePinner(session, kHost).pin_page({"t", "0"}, to_mutable_bytes(page).first(kPageBytes)),
+      IsOk());
+  ASSERT_THAT(release_pins(session, kHost), IsOk());
+  EXPECT_EQ(get_status().pinned_bytes, 0);
+}
+
+TEST(PinLayoutTest, ReplicaLiesOnOtherPagesBetweenTheLockNamesAndTheIndex) {
+  for (const std::uint64_t lock_capacity : {1, 400, 16384}) {
+    const PoolOptions options{.pool_bytes = 64 * kMebibyte,
+                              .node_count = kLastNode + 1,
+                              .lock_capacity = lock_capacity,
+                              .is_native = true};
+    const Layout layout = get_or_throw(plan_pool(options, 1, 1).and_then(Layout::parse));
+    const std::uint64_t stride_bytes = layout.pin_replica_stride_bytes;
+    EXPECT_GE(stride_bytes, kDevicePageBytes);
+    EXPECT_GE(layout.pin_hosts + stride_bytes,
+              layout.lock_names + layout.locks.bucket_count * kLineBytes);
+    EXPECT_EQ(layout.lock_names + stride_bytes, layout.index.offset);
+    const Result<Geometry> unpadded = plan_pool(options, 1, 1, {.has_lock_names = false});
+    EXPECT_EQ(get_or_throw(unpadded.and_then(Layout::parse)).pin_replica_stride_bytes, 0);
+  }
 }
 
 TEST_F(PinTest, DamagedPageIsRefusedAndCanBeReplaced) {

@@ -76,7 +76,8 @@ SegmentState SegmentTable::load_state(SegmentId id) {
 
 std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_t> groups) {
   std::vector<PoolOffset> lines;
-  const std::uint64_t plane_count = layout_.parameters.pin_plane_count;
+  const PinTable pin_table(port_, layout_);
+  const std::uint64_t plane_count = pin_table.get_stored_plane_count();
   for (const std::uint64_t group : groups) {
     const SegmentId first{static_cast<std::uint32_t>(group * kWordsPerLine)};
     lines.push_back(layout_.geometry.get_permission_offset(first));
@@ -85,7 +86,7 @@ std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_
     for (std::size_t index = 0; index < kUsageWordCount; ++index)
       lines.push_back(layout_.get_usage_offset(first) + index * kLineBytes);
     for (std::uint64_t plane = 0; plane < plane_count; ++plane)
-      lines.push_back(PinTable(port_, layout_).get_word_offset(plane, first));
+      lines.push_back(pin_table.get_word_offset(plane, first));
   }
   std::vector<std::uint64_t> words(lines.size() * kWordsPerLine);
   port_.load_word_lines(lines, words);
@@ -105,8 +106,10 @@ std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_
                                     usage + index * kUsageWordCount));
       SegmentState& state = states.back();
       for (std::uint64_t plane = 0; plane < plane_count && state.get_kind() == ObjectKind::page;
-           ++plane)
-        state.is_pinned |= pins[plane * kWordsPerLine + index] != 0;
+           ++plane) {
+        state.is_pinned |= pin_table.decode_word(pin_table.get_word_offset(plane, state.id),
+                                                 pins[plane * kWordsPerLine + index]) != 0;
+      }
     }
     permissions = pins + plane_count * kWordsPerLine;
   }
@@ -183,6 +186,10 @@ std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label)
   std::array<std::uint64_t, kSegmentWordCount> previous{};
   port_.load_words(get_word_offset(id, 0), previous);
   if (std::bit_cast<SegmentWords>(previous).summary != 0) {
+    // The permission word was lost. Pins protect only a page segment, and the audit cannot restore
+    // that label if no page is linked.
+    if (PinTable(port_, layout_).is_pinned(id))
+      change_permission(segment, {port_.get_incarnation(), true, kPageLabel});
     request_audit({&segment, 1});
     return std::nullopt;
   }

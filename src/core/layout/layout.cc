@@ -111,6 +111,16 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
                      std::max<Duration>(deadline / (kMaxLagEpochs / 2), 10us), deadline / 8);
 }
 
+// Returns the padding that holds the lock names and, at its end, the replica of the pins. No word
+// shares a page with its replica.
+std::uint64_t compute_padding_bytes(const Layout& layout) {
+  const std::uint64_t pin_bytes =
+      layout.parameters.pin_plane_count * kWordBytes *
+      (kNodesPerPinPlane + round_up(layout.geometry.segment_count, kWordsPerLine));
+  const std::uint64_t name_bytes = layout.locks.bucket_count * kLineBytes;
+  return pin_bytes == 0 ? name_bytes : std::max(name_bytes + pin_bytes, kDevicePageBytes);
+}
+
 Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters) {
   Layout layout{.geometry = geometry, .parameters = parameters};
   PoolOffset next = geometry.get_control_offset();
@@ -151,6 +161,8 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   const std::uint64_t padding_bytes =
       geometry.control_bytes - std::min(needed_bytes, geometry.control_bytes);
   if (padding_bytes >= layout.locks.bucket_count * kLineBytes) layout.lock_names = next;
+  if (parameters.pin_plane_count != 0 && padding_bytes >= compute_padding_bytes(layout))
+    layout.pin_replica_stride_bytes = compute_padding_bytes(layout);
   reserve_bytes(padding_bytes);
   layout.index = reserve_buckets(parameters.index_capacity);
   layout.index.empty_word = parameters.empty_slot_word;
@@ -193,9 +205,9 @@ Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
       .is_native = options.is_native ? 1U : 0U,
   };
   RACKPOOL_TRY(check_parameters(geometry, parameters));
-  geometry.control_bytes = compute_control_bytes(compute_layout(geometry, parameters));
-  if (tuning.has_lock_names)
-    geometry.control_bytes += count_buckets(parameters.lock_capacity) * kLineBytes;
+  const Layout unpadded_layout = compute_layout(geometry, parameters);
+  geometry.control_bytes = compute_control_bytes(unpadded_layout);
+  if (tuning.has_lock_names) geometry.control_bytes += compute_padding_bytes(unpadded_layout);
   std::memcpy(geometry.parameters.data(), &parameters, sizeof parameters);
   return geometry;
 }

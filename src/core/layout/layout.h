@@ -13,6 +13,8 @@ inline constexpr std::uint64_t kTokenStripeCount = 64;
 inline constexpr std::uint64_t kSegmentWordCount = 4;
 inline constexpr std::uint64_t kUsageWordCount = 2;
 inline constexpr std::uint64_t kNodesPerPinPlane = 64;
+// The smallest aligned range that a device loses. It then reads as zeros.
+inline constexpr std::uint64_t kDevicePageBytes = 4096;
 // A node that lags by this many epochs detaches itself, which lets stamps store truncated epochs.
 inline constexpr std::uint64_t kMaxLagEpochs = std::uint64_t{1} << 16;
 
@@ -163,6 +165,9 @@ struct Layout {
   // The words of core/heap/pin_table.h.
   PoolOffset pin_hosts;
   PoolOffset pin_planes;
+  // The distance from each of those words to its replica behind `lock_names`, or 0 if the control
+  // region lacks the space.
+  std::uint64_t pin_replica_stride_bytes;
   BucketArray index;
   PoolOffset data_begin;
   PoolOffset data_end;

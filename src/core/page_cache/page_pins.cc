@@ -121,12 +121,9 @@ Status PagePinner::pin_segments(std::span<const SealedRange> ranges) {
   const NodeId node = member.get_id();
   if (!pins.can_pin(node))
     return make_error(ErrorCode::invalid_argument, "only a node of a native pool can pin pages");
-  const PoolOffset host_offset = pins.get_host_offset(node);
-  if (const std::uint64_t host = member.port.load_word(host_offset);
-      host != host_token_ && pins.list_pins(node).empty()) {
-    std::ignore = member.port.compare_exchange(host_offset, host, host_token_);
-  }
-  if (member.port.load_word(host_offset) != host_token_) {
+  if (pins.load_host_token(node) == host_token_ || pins.list_pins(node).empty())
+    pins.store_host_token(host_token_);
+  if (pins.load_host_token(node) != host_token_) {
     RACKPOOL_TRY(member.check_attached());
     return make_error(ErrorCode::conflict,
                       concatenate("another host has this node's pins. Cut it off and run "
@@ -165,8 +162,7 @@ Status release_pins(Session& session, std::optional<std::uint64_t> host_token,
   Member& member = Access::get_state(session).get_member();
   const PinTable pins(member.port, member.layout);
   if (!pins.can_pin(member.get_id())) return {};
-  const PoolOffset host_offset = pins.get_host_offset(member.get_id());
-  const std::uint64_t host = member.port.load_word(host_offset);
+  const std::uint64_t host = pins.load_host_token(member.get_id());
   if (host != host_token.value_or(host) && !RACKPOOL_MUTANT(release_pins_of_other_host))
     return member.check_attached();
 
@@ -179,7 +175,7 @@ Status release_pins(Session& session, std::optional<std::uint64_t> host_token,
   for (const SegmentId segment : segments) member.page_usage.report_hit(segment);
   pins.remove_pins(segments);
   member.cleaning.enqueue_segments(segments);
-  if (retained.empty()) std::ignore = member.port.compare_exchange(host_offset, host, 0);
+  if (retained.empty()) pins.store_host_token(0);
   return member.check_attached();
 }
 

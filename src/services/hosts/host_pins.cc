@@ -20,8 +20,10 @@ Result<HostPins> HostPins::open(const std::filesystem::path& pool_file) {
 
 std::uint64_t HostPins::load_host_token(NodeId node_id) const {
   if (to_integer(node_id) >= layout_.parameters.node_count) return 0;
-  return fabric_->load_word(
-      fabric_->get_layout().get_position(layout_.pin_hosts + to_integer(node_id) * kWordBytes));
+  const std::uint64_t position =
+      fabric_->get_layout().get_position(layout_.pin_hosts + to_integer(node_id) * kWordBytes);
+  const std::uint64_t token = fabric_->load_word(position);
+  return token != 0 ? token : fabric_->load_word(position + layout_.pin_replica_stride_bytes);
 }
 
 bool HostPins::has_pins(const native::HostId& host, NodeId node_id) const {
