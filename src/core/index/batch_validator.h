@@ -19,7 +19,9 @@ namespace rackpool {
 // Applies the rules that need no stripes. `earlier_counts` were loaded before the pass began.
 [[nodiscard]] inline bool is_pass_valid(const TransactionTrace& pass, ChangeCounts earlier_counts,
                                         std::uint64_t previous_digest = 0) {
-  const bool has_commits = pass.counts.commit_count != earlier_counts.commit_count;
+  // A zero count may have risen and then lost its memory.
+  const bool has_commits =
+      pass.counts.commit_count != earlier_counts.commit_count || pass.counts.commit_count == 0;
   const bool has_overwrites = pass.counts.overwrite_count != earlier_counts.overwrite_count;
   if (RACKPOOL_MUTANT(skip_batch_confirmation)) return true;
   if (RACKPOOL_MUTANT(confirm_by_count_alone) && !has_commits) return true;

@@ -22,6 +22,9 @@ bool TransactionFollower::try_register(std::uint64_t serial) {
     const PoolOffset offset = get_control_offset(layout_, word_index_);
     if (port_.compare_exchange(offset, 0, registration_) != 0) continue;
     load_published_objects();
+    // No acknowledgement is stored yet.
+    has_lost_descriptors_ = false;
+    loaded_descriptors_.clear();
     if (!is_registered()) continue;
     acknowledge_commits();
     return true;
@@ -31,7 +34,16 @@ bool TransactionFollower::try_register(std::uint64_t serial) {
 }
 
 bool TransactionFollower::is_registered() const {
-  return port_.load_word(get_control_offset(layout_, word_index_)) == registration_;
+  std::vector<WordOperation> loads;
+  // Each entry shares a page with the status line before it or after it.
+  for (const PoolOffset line : loaded_descriptors_) {
+    for (const PoolOffset offset : {line, std::min(line + kTransactionBytes, status_lines_.back())})
+      loads.push_back({.offset = offset + word_index_ * kWordBytes});
+  }
+  loads.push_back({.offset = get_control_offset(layout_, word_index_)});
+  port_.execute(loads);
+  return !has_lost_descriptors_ && std::ranges::all_of(loads, &WordOperation::result) &&
+         loads.back().result == registration_;
 }
 
 void TransactionFollower::unregister() {
@@ -42,14 +54,16 @@ void TransactionFollower::unregister() {
 
 std::span<const Slot> TransactionFollower::load_published_objects() {
   port_.load_word_lines(status_lines_, status_words_);
-  std::vector<PoolOffset> descriptors;
+  loaded_descriptors_.clear();
   for (std::size_t index = 0; index < status_lines_.size(); ++index) {
     const StatusFields status = decode_status(status_words_[index * kWordsPerLine]);
-    const std::uint64_t due = status.has_committed() ? status.get_acknowledgement() : 0;
-    if (std::exchange(acknowledgements_[index], due) != due && due != 0)
-      descriptors.push_back(status_lines_[index]);
+    const std::uint64_t due =
+        status.has_committed() ? status.get_acknowledgement() : kIdleAcknowledgement;
+    has_lost_descriptors_ |= status_words_[index * kWordsPerLine + word_index_] == 0;
+    if (std::exchange(acknowledgements_[index], due) != due && status.has_committed())
+      loaded_descriptors_.push_back(status_lines_[index]);
   }
-  const auto entries = TransactionTable(port_, layout_).load_entries(descriptors);
+  const auto entries = TransactionTable(port_, layout_).load_entries(loaded_descriptors_);
   objects_.clear();
   for (std::size_t first = 0; first < entries.size(); first += kMaxAtomicWriteCount) {
     for (const EntryWords& entry : std::span(entries).subspan(first, kMaxAtomicWriteCount)) {

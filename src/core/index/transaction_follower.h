@@ -23,6 +23,8 @@ class TransactionFollower {
   // Fails if the rack has kMaxFollowerCount followers. `serial` distinguishes this registration
   // from the others of its incarnation.
   [[nodiscard]] bool try_register(std::uint64_t serial);
+  // Also false if a lost page of descriptors may have hidden objects from
+  // `load_published_objects`: the registration leaves a non-zero acknowledgement in each.
   [[nodiscard]] bool is_registered() const;
   void unregister();
   // Returns the objects of the transactions that have committed since the previous call or the
@@ -38,6 +40,9 @@ class TransactionFollower {
   // This follower's word in a transaction_format::LineWords, or zero.
   std::size_t word_index_ = 0;
   std::uint64_t registration_ = 0;
+  bool has_lost_descriptors_ = false;
+  // The status lines of the descriptors whose entries were loaded last.
+  std::vector<PoolOffset> loaded_descriptors_;
   // For each descriptor but the first: its status line, and the acknowledgement that it is due.
   std::vector<PoolOffset> status_lines_;
   std::vector<std::uint64_t> status_words_;

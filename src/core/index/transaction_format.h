@@ -53,6 +53,9 @@ enum class State : std::uint64_t { free, pending, committed, aborted, wrapping }
 inline constexpr int kSerialBits = 25;
 inline constexpr std::uint64_t kMaxSerial = (std::uint64_t{1} << kSerialBits) - 1;
 
+// What a follower stores in a descriptor without a commit, so that zero means lost memory.
+inline constexpr std::uint64_t kIdleAcknowledgement = kMaxSerial + 2;
+
 struct StatusFields {
   // A free descriptor keeps its owner only if its last transaction has committed. A wrapping one
   // has the low bits of the epoch at which its grace period began.
@@ -76,6 +79,16 @@ struct StatusFields {
 
 [[nodiscard]] inline std::uint64_t get_descriptor_count(const Layout& layout) {
   return layout.geometry.port_count * kTransactionsPerPort;
+}
+
+// A follower detects a lost page by its acknowledgements. So the last descriptor is not claimed if
+// its entries extend into another page, which has no status line.
+[[nodiscard]] inline std::uint64_t get_claimable_descriptor_count(const Layout& layout) {
+  const std::uint64_t end =
+      to_integer(layout.transactions) + get_descriptor_count(layout) * kTransactionBytes;
+  const bool crosses_page =
+      (end - kTransactionBytes) / kDevicePageBytes != (end - 1) / kDevicePageBytes;
+  return get_descriptor_count(layout) - (crosses_page ? 2 : 1);
 }
 
 [[nodiscard]] inline PoolOffset get_status_offset(const Layout& layout,

@@ -85,8 +85,10 @@ TransactionTable::Entry TransactionTable::load_entry(PoolOffset offset, Slot mar
   Entry entry{Slot(current.result), Slot(marker.get_word() & ~Slot::kTentativeBit).to_destroyed(),
               status_offset};
   const Slot meaning(status.state == State::committed ? new_word.result : old_word.result);
+  // An entry may span two pages. The loss of the second zeroes `new_word`, and maybe `old_word`.
   if (status.serial == fields.serial && slot_offset.result == to_integer(offset) &&
-      status.state != State::free && status.state <= State::aborted && !meaning.is_tentative()) {
+      new_word.result != 0 && status.state != State::free && status.state <= State::aborted &&
+      !meaning.is_tentative()) {
     entry.meaning = meaning;
     entry.is_valid = true;
     if (status.state == State::pending) entry.pending_status = status_word.result;
@@ -227,7 +229,7 @@ void TransactionTable::recover_descriptors(std::uint64_t begin, std::uint64_t en
     const Orphan& orphan = orphans[index / kMaxAtomicWriteCount];
     const StatusFields status = decode_status(orphan.status);
     const Slot slot(slots[index].result);
-    if (!slot.is_marker() ||
+    if (!slot.is_marker() || entries[index].new_word == 0 ||
         slot != encode_marker(slot, {status.serial, orphan.index, index % kMaxAtomicWriteCount}))
       continue;
     changes.push_back(
@@ -331,6 +333,8 @@ bool Transaction::try_claim() {
   StatusFields claimed = decode_status(status_);
   if (claimed.state != State::free && !claimed.is_wrapping()) return false;
   if (claimed.serial == kMaxSerial && !try_wrap_serial()) return false;
+  // A zero status may be lost memory, whose transaction still has markers with its serial number.
+  if (status_ == 0) claimed.serial = runtime_.get_random() % (kMaxSerial / 2);
   if (RACKPOOL_MUTANT(reuse_serial)) --claimed.serial;
   ++claimed.serial;
   claimed.owner = to_integer(port_.get_incarnation());
@@ -346,7 +350,7 @@ bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent) {
   const TransactionTable table(port_, layout_);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (attempt != 0 || descriptor_index_ == 0) {
-      descriptor_index_ = 1 + runtime_.get_random() % (get_descriptor_count(layout_) - 1);
+      descriptor_index_ = 1 + runtime_.get_random() % get_claimable_descriptor_count(layout_);
       status_ = port_.load_word(get_status_offset(layout_, descriptor_index_));
     }
     LineWords control_line;
@@ -427,6 +431,9 @@ Transaction::Outcome Transaction::finish(std::span<const WordOperation> changes,
     port_.execute(operations_);
     if (operations_[1].result == status_) outcome = Outcome::committed;
     if (operations_[1].result == kAllOnes) outcome = Outcome::unknown;
+    // A zero count may be lost memory, and must not rise to a value that a reader has cached.
+    if (std::bit_cast<ChangeCounts>(operations_[0].result).commit_count == 0)
+      port_.fetch_add(operations_[0].offset, runtime_.get_random() % (std::uint64_t{1} << 30));
   }
 
   const bool is_committed = outcome == Outcome::committed;

@@ -80,7 +80,7 @@ Result<bool> ScanAmender::collect_keys() {
   if (!is_registered) {
     return make_error(ErrorCode::unavailable,
                       "the export could not keep up with the atomic publishes, and was cancelled "
-                      "so that they do not time out");
+                      "so that they do not time out, or the pool lost a page of their descriptors");
   }
   state_.get_sections().advance_epoch(epoch);
   return !objects.empty();
