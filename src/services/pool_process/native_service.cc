@@ -11,6 +11,9 @@
 namespace rackpool::native {
 namespace {
 
+// A standby stores its heartbeat and looks for claims at least 20 times in this interval.
+constexpr Duration kStandbyTimeout = std::chrono::milliseconds(500);
+
 void log_message(const std::string& message) { std::cerr << message + '\n'; }
 
 class NativeService {
@@ -19,9 +22,22 @@ class NativeService {
                 const sigset_t& stop_signals)
       : pins_(std::move(pins)), progress_(progress_file), stop_signals_(stop_signals) {}
 
-  Status run_service(bool is_standby) {
+  Status run_service(bool is_standby, bool is_file) {
     RACKPOOL_ASSIGN(server, wait_for_claim(is_standby));
-    return server ? serve_until_signal(*server) : Status{};
+    if (!server) return {};
+    RACKPOOL_TRY(serve_until_signal(*server));
+    // `shut_down` holds kServerLock while it synchronises a file, so that is left to the last pool
+    // process. If the standby has ended too, this one is the last.
+    if (is_file && fabric_.get_runtime().get_time() < standby_expiry_time_) {
+      server->release_claim();
+      server.reset();
+      if (wait_for_successor()) return {};
+      Result<std::unique_ptr<MailboxServer>> restarted = MailboxServer::start(fabric_.get_host());
+      if (has_error(restarted, ErrorCode::conflict)) return {};
+      if (!restarted) return tl::unexpected(restarted.error());
+      server = std::move(*restarted);
+    }
+    return server->shut_down();
   }
 
  private:
@@ -58,7 +74,13 @@ class NativeService {
     });
     Status status;
     std::uint64_t poll_count = 0;
+    const HostTable& table = fabric_.get_host_table();
+    std::uint64_t heartbeat = table.load_standby_heartbeat();
     while (status && !wait_for_stop_signal()) {
+      const std::uint64_t previous_heartbeat =
+          std::exchange(heartbeat, table.load_standby_heartbeat());
+      if (heartbeat != previous_heartbeat)
+        standby_expiry_time_ = fabric_.get_runtime().get_time() + kStandbyTimeout;
       const std::uint64_t previous_count = std::exchange(poll_count, server.get_poll_count());
       if (poll_count != previous_count) progress_.report_progress();
       status = server.check_pool();
@@ -70,7 +92,18 @@ class NativeService {
     // Writing a large pool to its file system is no hang.
     progress_.suspend_detection();
     pin_releaser.stop();
-    return server.shut_down();
+    return {};
+  }
+
+  // Returns whether another pool process has claimed the pool within kStandbyTimeout.
+  [[nodiscard]] bool wait_for_successor() const {
+    Runtime& runtime = fabric_.get_runtime();
+    const TimePoint deadline = runtime.get_time() + kStandbyTimeout;
+    for (; runtime.get_time() < deadline; runtime.sleep_for(poll_interval_)) {
+      if (std::ranges::any_of(fabric_.get_host_table().load_hosts(), &HostEntry::has_claim))
+        return true;
+    }
+    return false;
   }
 
   Result<std::unique_ptr<MailboxServer>> try_start_server() {
@@ -91,6 +124,7 @@ class NativeService {
       std::min<Duration>(pins_.get_lease_duration() / 32, std::chrono::milliseconds(25));
   hosts::ProgressReporter progress_;
   const sigset_t& stop_signals_;
+  TimePoint standby_expiry_time_;
   // A standby's. MailboxServer has its own.
   Worker host_monitor_{fabric_.get_runtime()};
 };
@@ -105,7 +139,9 @@ Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
   RACKPOOL_ASSIGN(pins, hosts::HostPins::open(pool_file));
   RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*is_service=*/true));
   hosts::HostSupervisor supervisor(pool_file, agent, log_message);
-  Status status = NativeService(pins, progress_file, stop_signals).run_service(is_standby);
+  std::error_code error;
+  const bool is_file = is_regular_file(pool_file, error);
+  Status status = NativeService(pins, progress_file, stop_signals).run_service(is_standby, is_file);
   // After kServerLock is free, because a node that stops before then leaves this to this process.
   supervisor.record_departure(std::nullopt);
   return status;

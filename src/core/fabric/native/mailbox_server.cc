@@ -72,11 +72,15 @@ Status MailboxServer::check_pool() const {
   return make_error(ErrorCode::fenced, "this pool process was declared dead while it was running");
 }
 
-Status MailboxServer::shut_down() {
+void MailboxServer::release_claim() {
   host_monitor_.stop();
   stop_serving();
   mapping_->record_progress();
   claim_.release();
+}
+
+Status MailboxServer::shut_down() {
+  release_claim();
   return mapping_->persist();
 }
 

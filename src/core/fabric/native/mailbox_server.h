@@ -23,7 +23,9 @@ class MailboxServer {
   // Increases unless the serving thread hangs.
   [[nodiscard]] std::uint64_t get_poll_count() const { return published_poll_count_.load(); }
   void stop_serving() { server_.stop(); }
-  // Stops serving, and lets any host start the next pool process.
+  // Stops serving. Any host can start the next pool process once this object is destroyed.
+  void release_claim();
+  // Also marks a pool file as synchronised, which may take longer than a lease.
   [[nodiscard]] Status shut_down();
 
  private:

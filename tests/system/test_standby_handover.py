@@ -1,0 +1,60 @@
+"""Of the pool processes of a native pool file, only the last one synchronises it."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from rack_driver import is_running, wait_until
+from stored_files import BOOT_ID_OFFSET
+from test_lost_pages import take_token
+from test_native_failover import is_serving
+
+
+def start_pool_processes(create_rack, pool_file):
+    server, standby = create_rack(), create_rack()
+    for rack in server, standby:
+        rack.run_command("pool", "--detach", "--standby", pool_file=pool_file, nodes=2,
+                         pool_size="64MiB")
+    # The server samples the standby's heartbeat every 25 ms.
+    time.sleep(0.5)
+    return server, standby
+
+
+def stop_pool_process(rack):
+    pid = rack.get_status()["pool"]["pid"]
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_running(pid))
+
+
+def is_synchronised(pool_file):
+    with pool_file.open("rb") as file:
+        file.seek(BOOT_ID_OFFSET)
+        return file.read(8) == bytes(8)
+
+
+@pytest.mark.deadline
+def test_clean_stop_leaves_the_synchronisation_to_the_standby(create_rack, tmp_path):
+    pool_file = tmp_path / "pool"
+    server, standby = start_pool_processes(create_rack, pool_file)
+    node = create_rack()
+    node.run_command("node", "--detach", node=0, pool_file=pool_file)
+    token = take_token(node)
+    stop_pool_process(server)
+    wait_until(lambda: is_serving(standby))
+    # A start on a synchronised file raises the tokens to the clock's nanoseconds.
+    assert 0 < take_token(node) - token < 1000
+    node.run_command("down")
+    stop_pool_process(standby)
+    assert is_synchronised(pool_file)
+
+
+def test_clean_stop_synchronises_the_file_if_the_standby_has_just_died(create_rack, tmp_path):
+    pool_file = tmp_path / "pool"
+    server_pid, standby_pid = (rack.get_status()["pool"]["pid"]
+                               for rack in start_pool_processes(create_rack, pool_file))
+    os.kill(standby_pid, signal.SIGKILL)
+    os.kill(server_pid, signal.SIGTERM)
+    wait_until(lambda: not is_running(server_pid))
+    assert is_synchronised(pool_file)
