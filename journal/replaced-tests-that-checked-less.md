@@ -15,6 +15,7 @@
 | `StrayPointerTest` on `file` | A store that reaches an open segment | Every store must fault |
 | `test_pool_that_was_deleted_at_logout_is_not_replaced[pool-file]` | A silent replacement after a logout that follows `down --keep-pool` | It has that order again |
 | `PermanentErrorOfAMirrorOrUrlIsNotRetriedAndHidesNoDenial` | An error that omits the status of the layer's URL | The message must have both statuses |
+| `test_removed_image_that_another_image_extends_leaves_no_record` | A pull secret that stays for 30 s with an `idle_timeout` of 1 s | 4 s again; it took at most 2.3 s in 15 runs on busy cores |
 
 **Cost.** About 6 s of test time.
 

@@ -264,6 +264,7 @@ def test_removed_image_with_a_shared_base_layer_leaves_no_pull_secret(cluster):
     wait_until(lambda: not is_secret_stored(), timeout_s=4)
 
 
+@pytest.mark.deadline
 @pytest.mark.parametrize("version", VERSIONS)
 def test_removed_image_that_another_image_extends_leaves_no_record(cluster, version):
     rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
@@ -277,7 +278,7 @@ def test_removed_image_that_another_image_extends_leaves_no_record(cluster, vers
         pull_as(containerd, "bob", registry.push_image("bob:other", build_image([{"file": b""}]))))
     assert reference in rack.run_command("images", node=0, tenant="team-alice").stdout.decode()
     containerd.remove_image(image_id)
-    wait_until(lambda: not record.exists())
+    wait_until(lambda: not record.exists(), timeout_s=4)
     container_id = containerd.start_container(containerd.run_pod(), extension, SLEEP)
     assert "/data" in containerd.execute_script(container_id, "sha256sum /data")
 
