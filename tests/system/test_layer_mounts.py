@@ -5,6 +5,7 @@ import os
 import signal
 import stat
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -21,6 +22,7 @@ from rack_driver import wait_until
 from registry_fixtures import Registry
 from test_snapshot_service import (  # noqa: F401
     TARGET_LABEL, connect_snapshot_service, get_error_code)
+from test_tree_restore import kill_node_and_keeper
 
 pytestmark = requires_containers
 
@@ -63,6 +65,18 @@ FILE* fopen64(const char* path, const char* mode) {
   sprintf(full_path, "%s%s", strstr(path, "/cgroup") ? getenv("MOCK_ROOT") : "", path);
   return fopen(full_path, mode);
 }
+"""
+# Until its input ends, polls its arguments and then prints those that were empty mount points.
+MOUNT_POINT_POLL_SOURCE = """
+import contextlib, os, select, sys
+parent_device, empty_paths = os.stat(os.path.dirname(sys.argv[1])).st_dev, set()
+print(flush=True)
+while not select.select([0], [], [], 0)[0]:
+    for path in sys.argv[1:]:
+        with contextlib.suppress(FileNotFoundError):
+            if os.stat(path).st_dev == parent_device:
+                empty_paths.add(path)
+print(*empty_paths)
 """
 
 
@@ -287,6 +301,38 @@ def test_id_mapped_layers_of_a_start_outlast_a_restart_of_the_node(snapshots, re
     with mount_snapshot(mount, tmp_path / "root") as root:
         assert get_owner(root / "file") == get_owner(root / "local") == (100000, 300000)
         assert (root / "file").read_bytes() == DATA
+
+
+@pytest.mark.parametrize("event", ["mount", "removal", "lost_mount"])
+def test_layer_name_never_shows_an_empty_mount_point(snapshots, registry, event):
+    parent = unpack_image(snapshots, registry, [Entry("file")])
+    keys = [f"container-{index}" for index in range(16)]
+    directory = snapshots.rack.directory / "nodes/0/mount/layers"
+
+    def prepare_snapshots(new_keys):
+        for key in new_keys:
+            snapshots.get_mount("View", key, parent, **ID_MAP_LABELS)
+
+    prepare_snapshots(keys[:1])
+    [first_id] = [int(path.name[1:-2]) for path in directory.glob("m*-0")]
+    paths = [directory / f"m{first_id + index}-0" for index in range(16)]
+    if event != "mount":
+        prepare_snapshots(keys[1:])
+    with subprocess.Popen([sys.executable, "-c", MOUNT_POINT_POLL_SOURCE, *paths], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as poller:
+        poller.stdout.readline()
+        if event == "mount":
+            prepare_snapshots(keys[1:])
+        assert all(map(os.path.ismount, paths))
+        if event == "removal":
+            for key in keys:
+                snapshots.remove_snapshot(key)
+        elif event == "lost_mount":
+            kill_node_and_keeper(snapshots.rack)
+            snapshots.restart_node()
+        if event != "mount":
+            wait_until(lambda: not any(map(os.path.exists, [*paths, *directory.glob("*.old")])))
+        assert poller.communicate()[0].split() == []
 
 
 def test_reused_snapshot_id_gets_no_inherited_id_mapped_layer(snapshots, tmp_path):

@@ -27,7 +27,8 @@ namespace fs = std::filesystem;
 Status unmount_paths(const FileDescriptor& layer_namespace, const fs::path& directory,
                      std::span<const std::string> relative_paths) {
   const FileDescriptor images(::open((directory / kImagesName).c_str(), O_PATH));
-  RACKPOOL_TRY(remove_mount_points(directory, relative_paths));
+  RACKPOOL_TRY(remove_mount_points(directory,
+                                   rename_host_mounts(directory, relative_paths, layer_namespace)));
   RACKPOOL_TRY(enter_namespace(layer_namespace));
   Status status = remove_mount_points("/", relative_paths);
   // Before Linux 7.3, the kernel caches a layer's metadata with its image.
@@ -50,7 +51,8 @@ Status run_helper_mode(std::string_view mode, const fs::path& directory,
     return mount_tree(layer_namespace, {directory, operands[0]}, operands.subspan(1));
   }
   if (mode == kMapIdsArgument && operands.size() >= 3) {
-    return mount_mapped_layers(operands[0], operands[1], operands[2], operands.subspan(3));
+    return mount_mapped_layers(operands[0], operands[1], operands[2], operands.subspan(3),
+                               layer_namespace);
   }
   return make_error(ErrorCode::invalid_argument, concatenate("invalid mode ", mode));
 }

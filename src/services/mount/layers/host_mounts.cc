@@ -38,25 +38,6 @@ dev_t get_device(const fs::path& path) {
   return ::stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
 }
 
-Status attach_and_rename_mounts(const MountClones& clones, const fs::path& directory,
-                                const FileDescriptor& empty_namespace) {
-  RACKPOOL_TRY(attach_mounts(clones));
-  // A late overlay would take an empty mount point for the layer, so each gets its name only now.
-  // Only another namespace may rename a mount point, and the kernel searches all its mounts for
-  // each.
-  const FileDescriptor parent(::open(directory.c_str(), O_PATH | O_CLOEXEC));
-  if (!parent) return make_system_error(concatenate("open ", directory));
-  return run_in_namespace(empty_namespace, [&]() -> Status {
-    for (const auto& [path, clone] : clones) {
-      if (::renameat(parent.get(), path.filename().c_str(), parent.get(), path.stem().c_str()) !=
-          0) {
-        return make_system_error(concatenate("rename ", path));
-      }
-    }
-    return {};
-  });
-}
-
 }  // namespace
 
 Status copy_mounts_to_host(const MountNamespaces& namespaces, const fs::path& directory,
@@ -69,19 +50,12 @@ Status copy_mounts_to_host(const MountNamespaces& namespaces, const fs::path& di
     for (const auto& [name, host_device] : host_devices) {
       const fs::path path = fs::path(subdirectory) / name;
       if (host_device != 0 && host_device == get_device(path)) continue;
-      RACKPOOL_ASSIGN(clone, clone_mount(path));
-      clones[(directory / path).concat(".new")] = std::move(clone);
+      RACKPOOL_ASSIGN(clone, clone_mount_root(path));
+      clones[name] = std::move(clone);
     }
     return {};
   }));
-  if (clones.empty()) return {};
-  Status status = attach_and_rename_mounts(clones, directory / subdirectory, namespaces.empty);
-  if (status) return {};
-  for (const auto& [path, clone] : clones) {
-    ::umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
-    ::rmdir(path.c_str());
-  }
-  return status;
+  return attach_named_mounts(std::move(clones), directory / subdirectory, namespaces.empty);
 }
 
 std::vector<std::string> list_used_mapped_layers(const fs::path& layers_directory,
@@ -135,13 +109,15 @@ bool HostLayers::remove_expired_layer(const FileDescriptor& empty_namespace) {
   const auto oldest =
       std::ranges::min_element(use_times_, {}, [](const auto& entry) { return entry.second; });
   if (std::chrono::steady_clock::now() < oldest->second + kOverlayTimeout) return false;
-  // After an unmount, a late overlay would take the empty mount point for the layer. An rmdir from
-  // another namespace removes the mount and its mount point in one step.
   const FileDescriptor directory(::open(layers_directory_.c_str(), O_PATH | O_CLOEXEC));
   const Status status = run_in_namespace(empty_namespace, [&]() -> Status {
-    if (::unlinkat(directory.get(), oldest->first.c_str(), AT_REMOVEDIR) == 0 || errno == ENOENT) {
-      return {};
+    // As in rename_host_mounts. ENOENT: an earlier attempt may have renamed it.
+    std::string name = oldest->first + kOldMountSuffix;
+    if (::renameat(directory.get(), oldest->first.c_str(), directory.get(), name.c_str()) != 0 &&
+        errno != ENOENT) {
+      name = oldest->first;
     }
+    if (::unlinkat(directory.get(), name.c_str(), AT_REMOVEDIR) == 0 || errno == ENOENT) return {};
     return make_system_error(concatenate("remove ", layers_directory_ / oldest->first));
   });
   if (status) {

@@ -67,22 +67,24 @@ Result<IdMap> IdMap::parse(std::string_view text) {
 }
 
 Status mount_mapped_layers(const std::string& prefix, std::string_view user_lines,
-                           std::string_view group_lines, std::span<const std::string> sources) {
+                           std::string_view group_lines, std::span<const std::string> sources,
+                           const FileDescriptor& layer_namespace) {
   RACKPOOL_ASSIGN(user_namespace, create_user_namespace(user_lines, group_lines));
   mount_attr attributes{.attr_set = MOUNT_ATTR_IDMAP | MOUNT_ATTR_RDONLY,
                         .propagation = MS_PRIVATE,
                         .userns_fd = static_cast<std::uint64_t>(user_namespace.get())};
+  MountClones clones;
   for (std::size_t index = 0; index < sources.size(); ++index) {
     const std::filesystem::path target = get_mapped_path(prefix, index);
-    RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(target));
-    if (is_mounted) continue;
+    if (is_mount_root(target)) continue;
     RACKPOOL_ASSIGN(clone, clone_mount(sources[index]));
     if (::mount_setattr(clone.get(), "", AT_EMPTY_PATH, &attributes, sizeof attributes) != 0) {
       return make_system_error(concatenate("make an id-mapped mount of ", sources[index]));
     }
-    RACKPOOL_TRY(attach_mount(clone, target));
+    clones[target.filename()] = std::move(clone);
   }
-  return {};
+  return attach_named_mounts(std::move(clones), std::filesystem::path(prefix).parent_path(),
+                             layer_namespace);
 }
 
 }  // namespace rackpool::mount

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "core/base/file_descriptor.h"
 #include "rackpool/result.h"
 
 namespace rackpool::mount {
@@ -30,6 +31,7 @@ struct IdMap {
 // functions of layer_mounts.h, it is not for the process that serves the images.
 [[nodiscard]] Status mount_mapped_layers(const std::string& prefix, std::string_view user_lines,
                                          std::string_view group_lines,
-                                         std::span<const std::string> sources);
+                                         std::span<const std::string> sources,
+                                         const FileDescriptor& layer_namespace);
 
 }  // namespace rackpool::mount

@@ -89,6 +89,30 @@ Status remove_mount_point(const fs::path& path) {
   return make_system_error(concatenate("unmount ", path));
 }
 
+Status attach_and_rename_mounts(const MountClones& clones, const fs::path& directory,
+                                const FileDescriptor& other_namespace) {
+  RACKPOOL_TRY(attach_mounts(clones));
+  // A late overlay would take an empty mount point for the layer, so each gets its name only now.
+  // Only another namespace may rename a mount point, and the kernel searches all its mounts for
+  // each.
+  const FileDescriptor parent(::open(directory.c_str(), O_PATH | O_CLOEXEC));
+  if (!parent) return make_system_error(concatenate("open ", directory));
+  return run_in_namespace(other_namespace, [&]() -> Status {
+    for (const auto& [path, clone] : clones) {
+      const fs::path source = path.filename();
+      const fs::path target = path.stem();
+      // A plain rename would detach the target's mount while the target still has its name.
+      if (::renameat2(parent.get(), source.c_str(), parent.get(), target.c_str(),
+                      RENAME_EXCHANGE) == 0) {
+        ::unlinkat(parent.get(), source.c_str(), AT_REMOVEDIR);
+      } else if (::renameat(parent.get(), source.c_str(), parent.get(), target.c_str()) != 0) {
+        return make_system_error(concatenate("rename ", path));
+      }
+    }
+    return {};
+  });
+}
+
 }  // namespace
 
 Result<FileDescriptor> lock_tree(const TreeLayout& tree) {
@@ -155,6 +179,42 @@ Status mount_tree(const FileDescriptor& layer_namespace, const TreeLayout& tree,
   // A read-only overlay needs two layers.
   RACKPOOL_ASSIGN(clone, clone_mount(marker));
   return attach_mount(clone, root);
+}
+
+Status attach_named_mounts(MountClones clones_by_name, const fs::path& directory,
+                           const FileDescriptor& other_namespace) {
+  if (clones_by_name.empty()) return {};
+  MountClones clones;
+  for (auto& [name, clone] : clones_by_name)
+    clones[(directory / name).concat(".new")] = std::move(clone);
+  Status status = attach_and_rename_mounts(clones, directory, other_namespace);
+  if (status) return {};
+  for (const auto& [path, clone] : clones) {
+    ::umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+    ::rmdir(path.c_str());
+  }
+  return status;
+}
+
+std::vector<std::string> rename_host_mounts(const fs::path& directory,
+                                            std::span<const std::string> relative_paths,
+                                            const FileDescriptor& other_namespace) {
+  std::vector<std::string> paths(relative_paths.begin(), relative_paths.end());
+  std::vector<std::string*> mounted_paths;
+  for (std::string& path : paths) {
+    if (is_mount_root(directory / path)) mounted_paths.push_back(&path);
+  }
+  if (mounted_paths.empty()) return paths;
+  const FileDescriptor parent(::open(directory.c_str(), O_PATH | O_CLOEXEC));
+  std::ignore = run_in_namespace(other_namespace, [&] {
+    for (std::string* path : mounted_paths) {
+      const std::string target = *path + kOldMountSuffix;
+      if (::renameat(parent.get(), path->c_str(), parent.get(), target.c_str()) == 0)
+        *path = target;
+    }
+    return Status{};
+  });
+  return paths;
 }
 
 Status remove_mount_points(const fs::path& directory, std::span<const std::string> relative_paths) {

@@ -2,7 +2,7 @@
 //
 // The kernel reads a layer's image while it mounts it, and waits for pending reads while it
 // unmounts it. The process that serves the images must therefore call no function here that mounts
-// or unmounts, unless the FUSE connection is aborted.
+// or unmounts, unless the FUSE connection is aborted. Attaching a clone reads nothing.
 #pragma once
 
 #include <span>
@@ -18,6 +18,9 @@ namespace rackpool::mount {
 // would then take different files for hard links of one, and a 32-bit program's stat would fail
 // (journal/inode-numbers.md).
 inline constexpr const char* kInodeOption = "xino=off";
+
+// Ends the name of a mount point during its removal.
+inline constexpr const char* kOldMountSuffix = ".old";
 
 // Returns a lock that keeps `tree` attached. Fails with `not_found` if it has been detached.
 [[nodiscard]] Result<FileDescriptor> lock_tree(const TreeLayout& tree);
@@ -38,6 +41,19 @@ inline constexpr const char* kInodeOption = "xino=off";
 // are not mounted.
 [[nodiscard]] Status mount_tree(const FileDescriptor& layer_namespace, const TreeLayout& tree,
                                 std::span<const std::string> lower_names);
+
+// A late overlay would take an empty mount point for the layer, so a mount point has its name only
+// while it is mounted. Renaming it needs `other_namespace`, which is either of MountNamespaces.
+
+// Mounts each clone under its name in `directory`, and replaces any mount of that name.
+[[nodiscard]] Status attach_named_mounts(MountClones clones_by_name,
+                                         const std::filesystem::path& directory,
+                                         const FileDescriptor& other_namespace);
+// Call it before an unmount.
+// Returns the new value of each of `relative_paths`. One that cannot be renamed is unchanged.
+std::vector<std::string> rename_host_mounts(const std::filesystem::path& directory,
+                                            std::span<const std::string> relative_paths,
+                                            const FileDescriptor& other_namespace);
 
 // Unmounts and removes each of `relative_paths` that exists in `directory`. Open files stay usable.
 [[nodiscard]] Status remove_mount_points(const std::filesystem::path& directory,

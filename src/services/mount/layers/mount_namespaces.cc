@@ -85,6 +85,19 @@ Result<FileDescriptor> clone_mount(const fs::path& path, bool is_recursive) {
   return make_system_error(concatenate("clone the mount of ", path));
 }
 
+Result<FileDescriptor> clone_mount_root(const fs::path& path) {
+  const FileDescriptor root(::open(path.c_str(), O_PATH | O_CLOEXEC));
+  struct statx status{};
+  if (root && ::statx(root.get(), "", AT_EMPTY_PATH, 0, &status) == 0) {
+    if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0)
+      return make_error(ErrorCode::not_found, concatenate("nothing is mounted on ", path));
+    FileDescriptor clone(
+        ::open_tree(root.get(), "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH));
+    if (clone) return clone;
+  }
+  return make_system_error(concatenate("clone the mount of ", path));
+}
+
 Status attach_mount(const FileDescriptor& clone, const fs::path& target) {
   if (::move_mount(clone.get(), "", AT_FDCWD, target.c_str(), MOVE_MOUNT_F_EMPTY_PATH) == 0) {
     return {};

@@ -37,6 +37,8 @@ struct MountNamespaces {
 // Returns a bind mount of `path` that is in no namespace yet.
 [[nodiscard]] Result<FileDescriptor> clone_mount(const std::filesystem::path& path,
                                                  bool is_recursive = false);
+// The same, but fails with `not_found` if nothing is mounted on `path`.
+[[nodiscard]] Result<FileDescriptor> clone_mount_root(const std::filesystem::path& path);
 // Mounts a result of `clone_mount` on `target`, in the calling thread's namespace.
 [[nodiscard]] Status attach_mount(const FileDescriptor& clone, const std::filesystem::path& target);
 // By mount point, so that a parent precedes the mounts under it.
