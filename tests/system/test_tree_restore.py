@@ -168,6 +168,45 @@ def test_node_with_a_keeper_starts_while_a_registry_stalls(make_rack, registry, 
         container.wait()
 
 
+@pytest.mark.parametrize("stalled_peer", ["keeper", "registry"])
+def test_slow_restore_keeps_the_superseded_image_of_a_container(make_rack, registry, tmp_path,
+                                                                stalled_peer):
+    config = tmp_path / "rackpool.toml"
+    config.write_text('[images]\nretry_timeout = "1s"\n')
+    rack, contents = make_rack(2, "64MiB", config=config), b"contents" * 100_000
+    records_directory = rack.directory / "nodes/0/images/records"
+    container = start_shell(rack, push_shell_image(registry, {"data": contents}),
+                            "read line; sha256sum /data")
+    keeper_pid = find_keeper(rack)
+    try:
+        rack.run_command("pull", push_shell_image(registry, {"data": b"newer"}))
+        rack.inject_fault("kill", 0)
+        if stalled_peer == "keeper":
+            os.kill(keeper_pid, signal.SIGSTOP)
+            restart = rack.spawn_command("fault", "restart", node=0)
+            time.sleep(4)
+            os.kill(keeper_pid, signal.SIGCONT)
+            errors = restart.communicate(timeout=60)[1]
+            assert restart.returncode == 0, errors
+        else:
+            delete_tables(rack)
+            registry.stop_server()
+            with socket.create_server(("127.0.0.1", registry.port)):
+                rack.inject_fault("restart", 0)
+                rack.put_value("key", b"value", node=0)
+                time.sleep(3)
+        assert len(os.listdir(records_directory)) == 2
+        if stalled_peer == "keeper":
+            output = container.communicate(b"\n", timeout=60)[0]
+            assert hashlib.sha256(contents).hexdigest() in str(output)
+    finally:
+        os.kill(keeper_pid, signal.SIGCONT)
+        container.kill()
+        container.wait()
+    if stalled_peer == "registry":
+        wait_until(lambda: len(os.listdir(records_directory)) == 1, timeout_s=90)
+
+
 def test_kept_mount_is_readable_after_a_failed_background_restore(make_rack, registry):
     rack = make_rack(2, "32MiB")
     root = rack.mount_image(registry.push_image("app", build_image([{"file": b"contents" * 999}])))

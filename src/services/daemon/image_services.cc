@@ -53,6 +53,9 @@ Result<ImageServices*> LazyImageServices::open_services() {
                    std::bind_front(run_bundle_cleanup, layout_.get_containers_directory())));
   image::StoreOptions store_options{.directory = layout_.get_images_directory(),
                                     .retry_timeout = settings_.image_retry_timeout};
+  store_options.are_chains_restored = [&has_mounts = services->has_mounts] {
+    return has_mounts.load();
+  };
   const std::filesystem::path pool_path = resolve_rack_directory(location_.rack_directory) / "pool";
   if (!settings_.fsdax_device.empty()) {
     services->dax_layers =
@@ -77,6 +80,7 @@ Result<ImageServices*> LazyImageServices::open_services() {
       .has_network_latency = settings_.transport == Transport::tcp};
   RACKPOOL_ASSIGN(mounts, mount::MountServer::open(*services->store, mount_options));
   services->mounts = std::move(mounts);
+  services->has_mounts = true;
   services_ = std::move(services);
   open_services_.store(services_.get());
   return services_.get();

@@ -21,6 +21,8 @@ struct ImageServices {
   registry::Client client;
   // Null without Settings::fsdax_device.
   std::unique_ptr<mount::DaxLayers> dax_layers;
+  // Tells the threads of `store` that `mounts` is open.
+  std::atomic<bool> has_mounts = false;
   std::unique_ptr<image::Store> store;
   std::unique_ptr<mount::MountServer> mounts;
   // Removes the containers of `run` commands whose two processes have both been killed.

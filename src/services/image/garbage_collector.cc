@@ -10,7 +10,8 @@ void GarbageCollector::delete_unused_files() {
   const std::lock_guard lock(deletion_mutex_);
   const bool has_deleted = context_.catalog.delete_obsolete_records(
       std::bind_front(&OpenChainTable::is_chain_open, &chains_),
-      /*includes_inherited=*/Clock::now() >= reopen_deadline_);
+      /*includes_inherited=*/Clock::now() >= reopen_deadline_ &&
+          context_.options.are_chains_restored());
   if (!has_unused_tables_.exchange(false) && !has_deleted) return;
   const auto list_used_names = [&] {
     std::set<std::string> names;

@@ -21,7 +21,7 @@ class GarbageCollector {
 
   Context& context_;
   const OpenChainTable& chains_;
-  // The chains that were open before a restart have until then to reopen.
+  // The chains that were open before a restart have at least until then to reopen.
   const TimePoint reopen_deadline_ = Clock::now() + context_.options.retry_timeout;
   std::mutex deletion_mutex_;
   std::atomic<bool> has_unused_tables_{true};

@@ -177,6 +177,10 @@ bool Store::has_chain(std::string_view tenant, const Digest& chain_id) const {
   return state_->context.catalog.find_record(tenant, chain_id) != nullptr;
 }
 
+std::shared_ptr<const void> Store::hold_chain(std::string_view tenant, const Digest& chain_id) {
+  return state_->context.catalog.hold_record(tenant, chain_id);
+}
+
 bool Store::has_owner(std::string_view tenant, const Digest& chain_id, Owner owner) const {
   return std::ranges::any_of(state_->context.catalog.find_records(tenant, chain_id),
                              [&](const RecordPointer& record) {

@@ -108,6 +108,9 @@ class Store {
                                                       const registry::Reference& reference) const;
   // Whether the tenant has a record with the chain `chain_id`, as `open_chain` requires.
   [[nodiscard]] bool has_chain(std::string_view tenant, const Digest& chain_id) const;
+  // Keeps that record, as an open chain does, while the result exists.
+  [[nodiscard]] std::shared_ptr<const void> hold_chain(std::string_view tenant,
+                                                       const Digest& chain_id);
   // Whether `owner` keeps any image of the tenant whose layers are the chain `chain_id`.
   [[nodiscard]] bool has_owner(std::string_view tenant, const Digest& chain_id, Owner owner) const;
 

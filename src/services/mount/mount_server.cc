@@ -67,6 +67,8 @@ class MountServer::State {
     for (auto& [key, attachment] : attachments_) mark_inherited(attachment);
     pending_numbers_ = std::move(restored.pending_numbers);
     for (const auto& [key, number] : pending_numbers_) {
+      if (kept_layers_.contains(number))
+        chain_holds_[number] = store_.hold_chain(key.tenant, key.chain_id);
       // At the thread limit, the tree waits for `attach` or the next server.
       std::ignore = start_thread(
           restore_threads_.emplace_back(),
@@ -257,6 +259,7 @@ class MountServer::State {
     for (auto entry = kept->second.begin(); const std::uint32_t index : indexes)
       tree.layer_numbers[index] = entry++->number;
     kept_layers_.erase(kept);
+    chain_holds_.erase(tree.number);
     return true;
   }
 
@@ -264,6 +267,7 @@ class MountServer::State {
   std::vector<std::string> discard_kept_layers(std::uint64_t tree_number) {
     const auto kept = kept_layers_.extract(tree_number);
     if (!kept) return {};
+    chain_holds_.erase(tree_number);
     const TreeLayout layout = get_layout(tree_number);
     std::vector<std::string> paths{fs::path(kRootsName) / layout.name,
                                    fs::path(kLayersName) / layout.get_marker_name()};
@@ -391,6 +395,10 @@ class MountServer::State {
       if (const auto entry = attachments_.find(key); entry != attachments_.end())
         restore_root(entry);
       if (!pending_numbers_.contains(key)) return false;
+      const std::uint64_t number = pending_numbers_.at(key);
+      if (chain_holds_.contains(number) && record.try_exclude_containers() &&
+          !has_overlay_or_volume(number))
+        chain_holds_.erase(number);
       if (store_.has_chain(key.tenant, key.chain_id)) return true;
     }
     record.remove();
@@ -530,6 +538,14 @@ class MountServer::State {
     return helper_.start_unmount(std::move(relative_paths));
   }
 
+  // An overlay outlives its snapshot's key if that is committed or removed under a container,
+  // and a volume outlives `remove`.
+  bool has_overlay_or_volume(std::uint64_t tree_number) const {
+    const TreeLayout layout = get_layout(tree_number);
+    return list_overlaid_trees(options_.directory).contains(tree_number) ||
+           (is_mount_root(layout.get_root()) && has_bind_mount_of_root(layout));
+  }
+
   // Updates `has_container`. If it closes the tree, it erases `entry` and returns the result of
   // MountHelper::start_unmount.
   FileDescriptor close_tree_if_unused(Entry entry) {
@@ -542,11 +558,7 @@ class MountServer::State {
         store_.has_owner(key.tenant, key.chain_id, Owner::mount_command)) {
       return {};
     }
-    // An overlay outlives its snapshot's key if that is committed or removed under a container,
-    // and a volume outlives `remove`.
-    if (list_overlaid_trees(options_.directory).contains(attachment.tree->number) ||
-        (is_mount_root(attachment.layout.get_root()) &&
-         has_bind_mount_of_root(attachment.layout))) {
+    if (has_overlay_or_volume(attachment.tree->number)) {
       attachment.expiry_time = Clock::now() + kMaintenanceInterval;
       return {};
     }
@@ -657,6 +669,8 @@ class MountServer::State {
   std::map<TreeKey, std::uint64_t> pending_numbers_;
   // As in RestoredTrees.
   std::map<std::uint64_t, std::vector<LayerEntry>> kept_layers_;
+  // By tree number. They keep the image records of containers on `kept_layers_`.
+  std::map<std::uint64_t, std::shared_ptr<const void>> chain_holds_;
   // From `retain_host_layers`.
   std::set<TreeKey> retained_keys_;
   // Above the sequence number of every tree and layer that this server has had.

@@ -123,9 +123,21 @@ Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
     RACKPOOL_TRY(store_record(std::move(record)));
   }
   if (is_superseded) obsolete_names_.insert(name);
-  std::shared_ptr<const void> hold = entries_[name].hold.lock();
-  if (!hold) entries_[name].hold = hold = std::make_shared<char>();
-  return hold;
+  return entries_[name].acquire_hold();
+}
+
+std::shared_ptr<const void> Catalog::Entry::acquire_hold() {
+  std::shared_ptr<const void> pointer = hold.lock();
+  if (!pointer) hold = pointer = std::make_shared<char>();
+  return pointer;
+}
+
+std::shared_ptr<const void> Catalog::hold_record(std::string_view tenant, const Digest& chain_id) {
+  const RecordPointer record = find_record(tenant, chain_id);
+  if (!record) return nullptr;
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(make_record_name(*record));
+  return entry == entries_.end() ? nullptr : entry->second.acquire_hold();
 }
 
 Status Catalog::share_credentials(ImageRecord& record) {

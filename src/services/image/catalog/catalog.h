@@ -43,6 +43,9 @@ class Catalog {
                                                         const registry::Reference& reference) const;
   // Returns the tenant's most recently pulled image with this chain, or null.
   [[nodiscard]] RecordPointer find_record(std::string_view tenant, const Digest& chain_id) const;
+  // The result of `find_record`, if any, is not deleted while the returned pointer exists.
+  [[nodiscard]] std::shared_ptr<const void> hold_record(std::string_view tenant,
+                                                        const Digest& chain_id);
   // Returns the tenant's latest pull with credentials from the registry of `record`, or null.
   [[nodiscard]] RecordPointer find_latest_of_registry(const ImageRecord& record) const;
   // Returns `layer` as the tenant of `record` has last pulled it from the same repository.
@@ -61,6 +64,8 @@ class Catalog {
   struct Entry {
     RecordPointer record;
     std::weak_ptr<const void> hold;
+
+    std::shared_ptr<const void> acquire_hold();
   };
   // A digest of the record, its tenant and its sequence number.
   using IndexKey = std::tuple<Digest, std::string_view, std::uint64_t>;

@@ -43,6 +43,9 @@ struct StoreOptions {
   // Whether this node maps the layer with that LayerTree::get_identity from pinned pages, which are
   // neither evicted nor refetched. If it is set, chains are opened without their tree tables.
   std::function<bool(const Digest&)> is_layer_mapped;
+  // Whether the chains that were open before a restart are open or held again. Until then, the
+  // records that were obsolete when the store was opened are kept.
+  std::function<bool()> are_chains_restored = [] { return true; };
 };
 
 enum class LayerState {
