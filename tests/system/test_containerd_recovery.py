@@ -1,7 +1,10 @@
 """Pods after a restart of their node that has lost mounts or records."""
 
 import os
+import shutil
 import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -39,6 +42,50 @@ def test_container_with_a_lost_image_volume_is_killed(cluster):
     wait_until(lambda: containerd.has_exited(container_id), timeout_s=3)
     wait_until(lambda: all(item.state != 0 for item in containerd.runtime.call_method(
         "ListPodSandbox", "Empty", "PodList").items))
+
+
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_container_that_starts_on_a_lost_mount_is_killed(cluster, tmp_path, restart_count):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    reference = cluster.registry.push_image("app", build_data_image(1)[0])
+    containerd.pull_image(reference, True)
+    # The shim has mounted the overlay when it runs this.
+    runc, pause_file, paused_file = (tmp_path / name for name in ("runc", "pause", "paused"))
+    runc.write_text(f"#!/bin/sh\nwhile [ -e {pause_file} ]; do touch {paused_file}; sleep 0.1;"
+                    f' done\nexec {shutil.which("runc")} "$@"\n')
+    runc.chmod(0o755)
+    name = uuid.uuid4().hex
+    start_arguments = ["tasks", "start", "--detach", "--null-io", name]
+    # The first task loads the program into the page cache, so the second can start without reads.
+    containerd.run_ctr("run", "--detach", "--null-io", "--snapshotter=rackpool",
+                       f"--runc-binary={runc}", reference, name, *SLEEP)
+    try:
+        time.sleep(0.5)
+        containerd.run_ctr("tasks", "delete", "--force", name)
+        pause_file.touch()
+        with ThreadPoolExecutor() as executor:
+            # It fails if the node kills the container before runc has finished.
+            executor.submit(containerd.run_ctr, *start_arguments)
+            try:
+                wait_until(paused_file.exists)
+                kill_node_and_keeper(rack)
+                for _ in range(restart_count):
+                    restart_node_and_reconnect(rack, containerd)
+            finally:
+                pause_file.unlink()
+        wait_until(lambda: "RUNNING" not in containerd.run_ctr("tasks", "list"))
+        # A new overlay of the same snapshot is intact.
+        if name in containerd.run_ctr("tasks", "list"):
+            containerd.run_ctr("tasks", "delete", "--force", name)
+        containerd.run_ctr(*start_arguments)
+        restart_node_and_reconnect(rack, containerd)
+        time.sleep(2)
+        assert "RUNNING" in containerd.run_ctr("tasks", "list")
+    finally:
+        if name in containerd.run_ctr("tasks", "list"):
+            containerd.run_ctr("tasks", "delete", "--force", name)
+        containerd.run_ctr("containers", "delete", name)
 
 
 def test_layers_of_a_slow_start_outlast_a_restart_of_the_node(cluster):

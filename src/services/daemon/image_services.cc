@@ -14,12 +14,25 @@ namespace {
 
 constexpr Duration kBundleCleanupInterval = std::chrono::seconds(1);
 
-void run_bundle_cleanup(const std::filesystem::path& containers_directory,
+void log_killed_containers(std::size_t container_count) {
+  if (container_count != 0)
+    spdlog::error("killed {} containers whose mount was lost", container_count);
+}
+
+void run_bundle_cleanup(const ProcessLayout& layout, std::atomic<bool>& has_lost_overlays,
                         const std::stop_token& stop_token) {
   while (true) {
     sleep_unless_stopped(kBundleCleanupInterval, stop_token);
     if (stop_token.stop_requested()) return;
-    std::ignore = catch_exceptions([&] { mount::remove_abandoned_bundles(containers_directory); });
+    std::ignore = catch_exceptions(
+        [&] { mount::remove_abandoned_bundles(layout.get_containers_directory()); });
+    if (!has_lost_overlays.exchange(false)) continue;
+    const auto has_marks = catch_exceptions([&]() -> Result<bool> {
+      const auto container_count = mount::kill_marked_containers(layout.get_snapshots_directory());
+      log_killed_containers(container_count.value_or(0));
+      return container_count.has_value();
+    });
+    if (has_marks.value_or(true)) has_lost_overlays = true;
   }
 }
 
@@ -48,9 +61,9 @@ Result<ImageServices*> LazyImageServices::open_services() {
   const std::lock_guard lock(mutex_);
   if (services_) return services_.get();
   auto services = std::make_unique<ImageServices>(settings_.registry);
-  RACKPOOL_TRY(
-      start_thread(services->bundle_cleanup_thread,
-                   std::bind_front(run_bundle_cleanup, layout_.get_containers_directory())));
+  RACKPOOL_TRY(start_thread(
+      services->bundle_cleanup_thread,
+      std::bind_front(run_bundle_cleanup, layout_, std::ref(services->has_lost_overlays))));
   image::StoreOptions store_options{.directory = layout_.get_images_directory(),
                                     .retry_timeout = settings_.image_retry_timeout};
   store_options.are_chains_restored = [&has_mounts = services->has_mounts] {
@@ -66,15 +79,19 @@ Result<ImageServices*> LazyImageServices::open_services() {
   RACKPOOL_ASSIGN(store, image::Store::open(node_, services->client, store_options));
   services->store = std::move(store);
   const auto kill_containers = [directory = layout_.get_snapshots_directory()] {
-    const std::size_t container_count = mount::kill_containerd_containers(
-        {.snapshots_directories = {directory}, .needs_pool_layer = true});
-    if (container_count != 0)
-      spdlog::error("killed {} containers whose mount was lost", container_count);
+    log_killed_containers(mount::kill_containerd_containers(
+        {.snapshots_directories = {directory}, .needs_pool_layer = true}));
+  };
+  const auto mark_overlays = [directory = layout_.get_snapshots_directory(),
+                              &has_lost_overlays = services->has_lost_overlays] {
+    mount::mark_lost_overlays(directory);
+    has_lost_overlays = true;
   };
   const mount::MountOptions mount_options{
       .directory = layout_.get_mount_directory(),
       .idle_timeout = settings_.mount_idle_timeout,
       .on_lost_mount = kill_containers,
+      .on_removed_mount = mark_overlays,
       .dax_layers = services->dax_layers.get(),
       .pool_path = pool_path,
       .has_network_latency = settings_.transport == Transport::tcp};

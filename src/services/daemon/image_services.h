@@ -24,8 +24,11 @@ struct ImageServices {
   // Tells the threads of `store` that `mounts` is open.
   std::atomic<bool> has_mounts = false;
   std::unique_ptr<image::Store> store;
+  // Whether mount::mark_lost_overlays may have marked an overlay, in an earlier process too.
+  std::atomic<bool> has_lost_overlays = true;
   std::unique_ptr<mount::MountServer> mounts;
-  // Removes the containers of `run` commands whose two processes have both been killed.
+  // Removes the containers of `run` commands whose two processes have both been killed, and kills
+  // containerd's containers that were starting when the mount was lost.
   std::jthread bundle_cleanup_thread;
 };
 

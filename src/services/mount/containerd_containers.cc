@@ -1,6 +1,7 @@
 #include "services/mount/containerd_containers.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -37,6 +38,35 @@ fs::path read_sandbox_bundle(const fs::path& process_directory) {
 // The files of a snapshot on disk are in SNAPSHOTS/data/ID/fs. The pool's layers lie lowest.
 bool has_pool_layer(const MountEntry& overlay) {
   return !overlay.get_option("lowerdir").ends_with("/fs");
+}
+
+// Returns the canonical directory of the snapshotter that has the overlay's upper directory.
+fs::path find_snapshots_directory(const MountEntry& overlay) {
+  std::error_code error;
+  const fs::path data_directory = fs::path(overlay.get_option("upperdir")).parent_path();
+  return fs::canonical(data_directory.parent_path().parent_path(), error);
+}
+
+std::vector<MountEntry> list_pool_overlays(const fs::path& snapshots_directory) {
+  std::error_code error;
+  const fs::path directory = fs::canonical(snapshots_directory, error);
+  if (error) return {};
+  std::vector<MountEntry> mounts = read_process_mounts("/proc/self");
+  std::erase_if(mounts, [&](const MountEntry& mount) {
+    return !has_pool_layer(mount) || find_snapshots_directory(mount) != directory;
+  });
+  return mounts;
+}
+
+// The mark is the sticky bit of this directory, which the kernel recreates at each mount. Setting
+// it needs no disk space.
+fs::path get_mark_path(const MountEntry& overlay) {
+  return fs::path(overlay.get_option("workdir")) / "work";
+}
+
+bool has_lost_mark(const MountEntry& overlay) {
+  struct stat status{};
+  return ::stat(get_mark_path(overlay).c_str(), &status) == 0 && (status.st_mode & S_ISVTX) != 0;
 }
 
 bool is_sandbox(const fs::path& process_directory, const std::string& upper_directory,
@@ -111,9 +141,10 @@ std::set<fs::path> signal_containers(const ContainerSelection& selection, int si
   const std::vector<MountEntry> host_mounts = read_process_mounts("/proc/self");
   const auto task_roots = list_task_roots(host_mounts);
   const auto is_snapshot = [&](const MountEntry& mount) {
-    const fs::path data_directory = fs::path(mount.get_option("upperdir")).parent_path();
-    return snapshots_directories.contains(
-        fs::canonical(data_directory.parent_path().parent_path(), error));
+    return snapshots_directories.contains(find_snapshots_directory(mount));
+  };
+  const auto has_selected_layer = [&](const MountEntry& mount) {
+    return has_pool_layer(mount) && (!selection.needs_lost_mark || has_lost_mark(mount));
   };
   // containerd mounts an image volume once for each pod, at image-volumes/SANDBOX_ID/DIGEST, so
   // only a new sandbox gets a new mount.
@@ -121,7 +152,7 @@ std::set<fs::path> signal_containers(const ContainerSelection& selection, int si
   for (const MountEntry& mount : host_mounts) {
     const fs::path parent = fs::path(mount.mount_point).parent_path();
     if (parent.parent_path().filename() == "image-volumes" && is_snapshot(mount) &&
-        has_pool_layer(mount)) {
+        has_selected_layer(mount)) {
       volume_sandbox_ids.insert(parent.filename());
     }
   }
@@ -137,7 +168,7 @@ std::set<fs::path> signal_containers(const ContainerSelection& selection, int si
             : read_container_root(entry.path());
     const fs::path upper_directory = root.get_option("upperdir");
     if (!is_snapshot(root) ||
-        (selection.needs_pool_layer && !has_pool_layer(root) &&
+        (selection.needs_pool_layer && !has_selected_layer(root) &&
          !volume_sandbox_ids.contains(read_sandbox_bundle(entry.path()).filename())) ||
         (!includes_sandboxes && is_sandbox(entry.path(), upper_directory, host_mounts))) {
       continue;
@@ -175,6 +206,25 @@ std::size_t kill_containerd_containers(const ContainerSelection& selection) {
   }
   upper_directories.merge(signal_containers(selection, SIGKILL));
   return upper_directories.size();
+}
+
+void mark_lost_overlays(const fs::path& snapshots_directory) {
+  for (const MountEntry& overlay : list_pool_overlays(snapshots_directory))
+    ::chmod(get_mark_path(overlay).c_str(), S_ISVTX);
+}
+
+std::optional<std::size_t> kill_marked_containers(const fs::path& snapshots_directory) {
+  std::vector<MountEntry> overlays = list_pool_overlays(snapshots_directory);
+  std::erase_if(overlays, std::not_fn(has_lost_mark));
+  if (overlays.empty()) return std::nullopt;
+  const auto created_roots = list_task_roots(overlays);
+  const std::size_t container_count =
+      kill_containerd_containers({.snapshots_directories = {snapshots_directory},
+                                  .needs_pool_layer = true,
+                                  .needs_lost_mark = true});
+  // A stopped task gets no new process, but keeps its overlay until a client deletes it.
+  for (const auto& [pid, root] : created_roots) ::chmod(get_mark_path(root).c_str(), 0);
+  return container_count;
 }
 
 }  // namespace rackpool::mount

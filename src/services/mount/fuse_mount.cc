@@ -57,6 +57,7 @@ Status FuseMount::ensure_serving() {
   keeper_ = {};
   options_.on_lost_mount();
   RACKPOOL_TRY(remove_mount(options_.directory));
+  options_.on_removed_mount();
   RACKPOOL_TRY(empty_layer_namespace(namespaces_.layers));
   return create_mount();
 }

@@ -31,6 +31,8 @@ struct MountOptions {
   Duration idle_timeout = std::chrono::minutes(5);
   // Called before a mount is replaced. Any container of it has lost its files.
   std::function<void()> on_lost_mount = [] {};
+  // Called after that, when no new overlay can get a lost layer and none has a new layer yet.
+  std::function<void()> on_removed_mount = [] {};
   // If not null, it provides the layers that it can, and must outlive the server.
   DaxLayers* dax_layers = nullptr;
   // If this absolute path names a DAX device, the keeper runs a PoolLossMonitor for it.
