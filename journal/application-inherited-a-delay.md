@@ -6,7 +6,7 @@
 
 **Cause.** A fault belongs to a node id, and a new application takes the lowest free id. It skips a cut or stalled one, but not a delayed one.
 
-**Fix.** The `file` and `tcp` back ends, but not yet `native`, remove the delay when an application attaches without a predecessor. A rejoining application and a daemon keep theirs.
+**Fix.** All back ends remove the delay when an application attaches without a predecessor. A rejoining application and a daemon keep theirs.
 
 **Test.** `test_new_application_inherits_no_delay`.
 

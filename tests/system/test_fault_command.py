@@ -154,9 +154,7 @@ def test_up_succeeds_after_down_with_a_cut_link(make_rack, tmp_path, fault, tran
     assert rack.get_value("key", node=1) == b"saved"
 
 
-@pytest.mark.parametrize("transport", ["file", "tcp", pytest.param(
-    "native", marks=pytest.mark.xfail(raises=AssertionError, strict=True,
-                                      reason="A native attach does not remove the delay."))])
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
 def test_new_application_inherits_no_delay(make_rack, transport):
     rack = make_rack(1, "16MiB", None, transport=transport)
     rack.put_value("key", b"value")

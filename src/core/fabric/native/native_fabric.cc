@@ -272,6 +272,9 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
   const PortLine previous = load_port_line(node_id);
   if (previous.get_port().incarnation >= incarnation) return make_port_conflict_error(node_id);
   RACKPOOL_TRY(free_port(previous));
+  if (FaultState{previous.faults}.has_inherited_delay(node_id, options.predecessor,
+                                                      options.node_count))
+    RACKPOOL_TRY(inject_fault(node_id, LinkFault::delay, {}));
 
   // The lease starts here, and must not wait for a page that a preempted process has locked.
   mapping->populate_range(layout_.get_request(node_id, 0), MailboxLayout::kRingBytes);
