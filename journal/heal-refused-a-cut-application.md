@@ -6,8 +6,8 @@
 
 **Cause.** The status omits a fenced application, and only `heal --all` was exempt from the check against it.
 
-**Open.** Letting `heal` accept every id of the pool also accepted mistyped ids, which `test_bad_fault_arguments_change_nothing` forbids. The inspector cannot tell a fenced application from an unused id. `heal --all` works.
+**Fix.** For an id that the status omits, `heal` reads the port word, which tells a fenced application from an id that nobody has used. Accepting every id was rejected, since `test_bad_fault_arguments_change_nothing` requires an error for a mistyped one.
 
 **Test.** `test_heal_accepts_an_application_that_a_cut_has_fenced`.
 
-**Cost.** None.
+**Cost.** One round trip.

@@ -42,6 +42,8 @@ struct detail::Access {
   // Both map `pool_file`, whatever address its rack directory has.
   [[nodiscard]] static Result<Node> join_pool_file(const std::filesystem::path& pool_file);
   [[nodiscard]] static Result<Inspector> inspect_pool_file(const std::filesystem::path& pool_file);
+  // Whether a node has ever attached as `node_id`, which is below the pool's number of ids.
+  [[nodiscard]] static Result<bool> is_node_id_used(Inspector& inspector, NodeId node_id);
   // Returns null while the node has no incarnation. It makes no round trip.
   [[nodiscard]] static std::shared_ptr<Member> get_member(Node& node);
   // Does nothing while the node has no incarnation.

@@ -209,6 +209,13 @@ Result<Inspector> detail::Access::inspect_pool_file(const std::filesystem::path&
   return open_inspector(std::move(fabric));
 }
 
+Result<bool> detail::Access::is_node_id_used(Inspector& inspector, NodeId node_id) {
+  return inspector.state_->read_pool([node_id](Port& port) {
+    return PortWord::decode(port.load_word(Geometry::get_port_offset(node_id))).state !=
+           PortState::unused;
+  });
+}
+
 Result<Inspector> Inspector::open(const PoolLocation& location) {
   RACKPOOL_ASSIGN(fabric, open_fabric(location));
   return detail::Access::open_inspector(std::move(fabric));

@@ -1,6 +1,7 @@
 // rackpool fault.
 
 #include "core/base/runtime.h"
+#include "core/node/access.h"
 #include "services/daemon/client.h"
 #include "tools/cli/settings_options.h"
 #include "tools/rack/launcher.h"
@@ -87,10 +88,14 @@ class FaultCommand : public Command {
     const std::uint32_t id_count = status.options.node_count + status.options.application_count;
     for (std::uint32_t index = 0; index < id_count; ++index) {
       const NodeId id{index};
-      // The status omits an application that a fault has fenced.
-      const bool heals_all = fault == LinkFault::heal && targets_all_nodes_;
-      if (!heals_all && std::ranges::count(status.nodes, id, &NodeStatus::id) == 0) continue;
       if (!targets_all_nodes_ && id != options.node_id) continue;
+      const bool heals_all = fault == LinkFault::heal && targets_all_nodes_;
+      if (!heals_all && std::ranges::count(status.nodes, id, &NodeStatus::id) == 0) {
+        // The status omits an application that a fault has fenced.
+        if (fault != LinkFault::heal) continue;
+        RACKPOOL_ASSIGN(is_used, detail::Access::is_node_id_used(inspector, id));
+        if (!is_used) continue;
+      }
       has_target = true;
       RACKPOOL_TRY(inspector.inject_fault(id, fault, delay_));
     }
