@@ -18,7 +18,7 @@ START_TIMEOUT_S = 20
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A node admits every start, and a start has no timeout.")
+                   reason="A start that does not queue for a load permit has no timeout.")
 def test_starts_on_a_congested_link_end_or_are_refused(make_rack, registry):
     rack = make_rack(2, "256MiB", None, transport="tcp")
     images = [push_shell_image(registry, build_layer({"data": generate_bytes(4 << 20, seed)},

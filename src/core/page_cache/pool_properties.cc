@@ -18,6 +18,20 @@ PoolProperties get_pool_properties(Session& session) {
           member.port.has_network_latency()};
 }
 
+bool is_link_congested(Session& session, Duration min_round_trip) {
+  // A preemption or a retransmission lengthens only one sample.
+  constexpr int kSampleCount = 3;
+  Member& member = detail::Access::get_state(session).get_member();
+  if (!member.port.has_network_latency()) return false;
+  member.port.register_thread();
+  for (int index = 0; index < kSampleCount; ++index) {
+    const TimePoint start_time = member.runtime.get_time();
+    if (!member.port.is_attached() || member.runtime.get_time() - start_time < min_round_trip)
+      return false;
+  }
+  return true;
+}
+
 Result<std::vector<AttachedNode>> list_attached_nodes(Session& session) {
   RACKPOOL_TRY(detail::Access::get_state(session).check_process());
   Member& member = detail::Access::get_state(session).get_member();

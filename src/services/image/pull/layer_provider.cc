@@ -4,6 +4,7 @@
 
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
+#include "core/base/units.h"
 #include "services/image/pull/tree_provider.h"
 #include "services/image/unpack/layer_loader.h"
 
@@ -19,6 +20,10 @@ constexpr unsigned kRemotePoolWorkerCount = 48;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
 // How long a load from another repository may make no progress before a waiter uses its own.
 constexpr Duration kSourceStallTimeout = 3s;
+// A pull waits this long for its first permit while no round trip is under kCongestedRoundTrip.
+constexpr Duration kQueueTimeout = 10s;
+// TcpLink's highest baseline of 10 ms plus the queueing delay of 15 ms that saturates its Pacer.
+constexpr Duration kCongestedRoundTrip = 25ms;
 // A load for a start protects one page in this many, and renews that at every kRenewalPeriod-th
 // progress report.
 constexpr unsigned kSamplePeriod = 4;
@@ -69,6 +74,7 @@ LayerProvider::LayerProvider(Context& context, const ImageRecord& record,
 
 Result<ProvidedLayers> LayerProvider::provide_layers(const ProgressCallback& on_progress) {
   RACKPOOL_ASSIGN(missing_jobs, find_missing_layers());
+  has_queue_timeout_ = true;
   Status status = load_layers(missing_jobs, on_progress);
   report_jobs(on_progress);
   RACKPOOL_TRY(status);
@@ -188,6 +194,7 @@ Status LayerProvider::run_job(Job& job, Duration timeout) {
             ? use_source(job, *source, timeout)
             : run_load(layer, [&] { return find_proof(job); }, load_unless_other_source, timeout));
   }
+  has_queue_timeout_ = false;
   if (job.state == LayerState::waiting) job.state = LayerState::cached;
   return {};
 }
@@ -248,12 +255,15 @@ Status LayerProvider::run_load(const ImageLayer& layer,
                                const std::function<Status(const LoadPermits&)>& load,
                                Duration timeout) {
   std::unique_ptr<LoadLimiter::Permit> permit;
+  std::optional<TimePoint> congestion_start_time;
   while (true) {
     bool lacks_permit = false;
     const auto load_with_permit = [&](const std::function<void()>& report_progress) {
       if (!permit) permit = context_.load_limiter.try_acquire(record_.tenant);
       lacks_permit = permit == nullptr;
-      return permit ? load({*permit, report_progress}) : Status{};
+      if (lacks_permit) return Status{};
+      has_queue_timeout_ = false;
+      return load({*permit, report_progress});
     };
     Status status = context_.pool.run_single_flight(
         {.name = proofs_.make_origin_name(record_.reference.repository, layer),
@@ -264,10 +274,32 @@ Status LayerProvider::run_load(const ImageLayer& layer,
          .stop_token = stop_source_.get_token()});
     if (lacks_permit) {
       permit = context_.load_limiter.wait_for_permit(record_.tenant, stop_source_.get_token());
+      if (!permit) RACKPOOL_TRY(check_queue_timeout(congestion_start_time));
     } else if (!std::exchange(permit, nullptr) || !has_error(status, ErrorCode::timeout)) {
       return status;
     }
   }
+}
+
+Status LayerProvider::check_queue_timeout(std::optional<TimePoint>& congestion_start_time) {
+  if (!has_queue_timeout_) return {};
+  bool is_congested = false;
+  std::ignore = context_.pool.run_once([&](Session& session) {
+    is_congested = page_cache::is_link_congested(session, kCongestedRoundTrip);
+    return Status{};
+  });
+  if (!is_congested) {
+    congestion_start_time.reset();
+    return {};
+  }
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (!congestion_start_time) congestion_start_time = now;
+  if (now - *congestion_start_time < kQueueTimeout || !has_queue_timeout_) return {};
+  return make_error(
+      ErrorCode::unavailable,
+      concatenate("the node is overloaded: the pull queued behind other loads for ",
+                  format_duration(kQueueTimeout), " while round trips to the pool took over ",
+                  format_duration(kCongestedRoundTrip), "; retry later"));
 }
 
 Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,

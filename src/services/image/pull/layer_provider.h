@@ -38,6 +38,7 @@ class LayerProvider {
                 bool is_for_start = false, bool retries_mirrors = true);
 
   // Ensures that each layer has been loaded, by any node, and has the diffID that the image claims.
+  // Fails with `unavailable` if no load can begin for long while the link to the pool is congested.
   [[nodiscard]] Result<ProvidedLayers> provide_layers(const ProgressCallback& on_progress);
   // Returns the table from disk or from the pool, and loads the layer again if both have lost it.
   // That load calls `on_download`, if it is set, for each piece of the blob.
@@ -75,6 +76,8 @@ class LayerProvider {
                                 const std::function<Result<bool>()>& is_loaded,
                                 const std::function<Status(const LoadPermits&)>& load,
                                 Duration timeout);
+  // Called after each unsuccessful wait for a permit. It maintains `congestion_start_time`.
+  [[nodiscard]] Status check_queue_timeout(std::optional<TimePoint>& congestion_start_time);
   [[nodiscard]] Result<OpenLayer> download_layer(Job& job, const LoadPermits& permits);
   [[nodiscard]] Status stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
                                    registry::EndpointSelection& selection,
@@ -95,6 +98,9 @@ class LayerProvider {
       context_.pool, record_,
       context_.client.describe_endpoints(record_.reference.repository.registry)};
   CombinedStopSource stop_source_;
+  // True from the start of `provide_layers` until a job gets a permit or ends. `open_layer` serves
+  // the reads of running containers, and so has no such timeout.
+  std::atomic<bool> has_queue_timeout_{false};
   // One for each distinct blob.
   std::deque<Job> jobs_;
   std::map<registry::ContentDigest, Job*> jobs_by_blob_;
