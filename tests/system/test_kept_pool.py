@@ -1,12 +1,13 @@
 """`down --keep-pool` moves a non-root user's pool to the disk, and the next start moves it back."""
 
 import subprocess
+import zlib
 from pathlib import Path
 
 import pytest
 
 import test_missing_pool
-from rack_driver import IS_SANITIZED, needs_root, wait_until
+from rack_driver import IS_SANITIZED, RACKPOOL, needs_root, wait_until
 from test_missing_pool import remove_shared_memory
 
 pytestmark = needs_root
@@ -65,6 +66,26 @@ def test_stopped_rack_accepts_writes_and_down_removes_it(unprivileged_rack):
     rack.assert_removed()
 
 
+def test_start_preserves_a_hard_link_to_the_kept_pool(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    keep_pool(rack)
+    backup_path = rack.directory.with_name("backup")
+    backup_path.hardlink_to(rack.directory / "nodes/pool.kept")
+    expected_checksum = zlib.crc32(backup_path.read_bytes())
+    assert_restarts_in_memory(rack, machine)
+    assert zlib.crc32(backup_path.read_bytes()) == expected_checksum
+
+
+def test_root_moves_the_pool_as_its_owner(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}", RACKPOOL, "--rack",
+                    rack.directory, "down", "--keep-pool", "--reap-timeout=0"], check=True)
+    remove_shared_memory(machine)
+    assert_restarts_in_memory(rack, machine)
+
+
 def test_failed_start_leaves_the_pool_on_the_disk(unprivileged_rack):
     rack, machine = unprivileged_rack
     save_value(rack)
@@ -119,6 +140,23 @@ def test_join_during_the_move_gets_the_copy(unprivileged_rack):
     with subprocess.Popen(command):
         wait_until((rack.directory / "nodes/pool.kept").exists)
         assert b"key" in rack.run_command("list").stdout
+    assert_restarts_in_memory(rack, machine)
+
+
+@needs_strace
+def test_join_during_the_move_does_not_write_to_a_hard_link(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    backup = rack.run_command("export", "-").stdout
+    rack.run_command("erase", "key")
+    [pool_path] = list_memory_pools(machine)
+    pool_path.with_name("backup").hardlink_to(pool_path)
+    command = make_injecting_command(rack, machine, "nodes/pool.kept", "fsync:delay_enter=1000000",
+                                     "down", "--keep-pool", "--reap-timeout=0")
+    with subprocess.Popen(command):
+        wait_until((rack.directory / "nodes/pool.kept").exists)
+        rack.run_command("import", "-", input=backup)
+    assert pool_path.with_name("backup").stat().st_size > 0
     assert_restarts_in_memory(rack, machine)
 
 

@@ -300,15 +300,6 @@ Result<PoolFile> migrate_and_open_file(const fs::path& path) {
   return PoolFile::open(path);
 }
 
-// Whether the path of `file` leads to another file by now.
-bool is_replaced(const PoolFile& file) {
-  struct stat opened = {};
-  struct stat current = {};
-  return ::fstat(file.get_descriptor(), &opened) == 0 &&
-         ::stat(file.get_path().c_str(), &current) == 0 &&
-         (opened.st_dev != current.st_dev || opened.st_ino != current.st_ino);
-}
-
 }  // namespace
 
 bool is_older_format(std::uint64_t version) {
@@ -337,8 +328,8 @@ Result<PoolFile> open_migrated_file(const fs::path& path) {
   // Another process's migration makes the file valid shortly before it admits nodes again.
   RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), LOCK_SH));
   const Status status = file->verify_checksum();
-  // `move_unused_pool` holds that lock too, and truncates the original.
-  if (!status && is_replaced(*file)) return open_migrated_file(path);
+  // `move_unused_pool` holds that lock too, and replaces the file.
+  if (file->is_replaced()) return open_migrated_file(path);
   RACKPOOL_TRY(status);
   RACKPOOL_TRY(verify_lineage(*file));
   RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), LOCK_UN));

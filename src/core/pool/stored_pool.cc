@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <cstring>
@@ -140,7 +141,10 @@ Status move_unused_pool(const std::filesystem::path& path, const std::filesystem
   RACKPOOL_TRY(copy_pool_file(file, destination));
   RACKPOOL_TRY(open_migrated_file(destination));
   RACKPOOL_TRY(publish_copy());
-  // A node that has already opened the file could attach to it once the lock is released.
+  // Another hard link may be a backup.
+  if (struct stat status = {}; ::fstat(file.get_descriptor(), &status) == 0 && status.st_nlink > 1)
+    return {};
+  // An earlier release's node that has opened the file could attach once the lock is released.
   if (::ftruncate(file.get_descriptor(), 0) == 0) return {};
   return make_system_error(concatenate("cannot truncate pool file ", path));
 }

@@ -16,6 +16,7 @@
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/page_population.h"
+#include "core/base/parallel.h"
 #include "core/base/runtime.h"
 #include "core/base/units.h"
 #include "core/pool/attached_nodes.h"
@@ -158,11 +159,25 @@ void remove_unpublished_copies(const fs::path& rack_directory) {
   if (is_shared_memory_path(target)) std::ignore = remove_disk_file(rack_directory);
 }
 
-// A move would change the owner of another user's pool. Root is exempt from RemoveIPC.
+// Only root can act as another user. Root's own pool is exempt from RemoveIPC.
 bool can_move_pool(const fs::path& rack_directory) {
   struct stat status = {};
-  return ::stat((rack_directory / "pool").c_str(), &status) == 0 && status.st_uid == ::geteuid() &&
-         status.st_uid != 0;
+  return ::stat((rack_directory / "pool").c_str(), &status) == 0 && status.st_uid != 0 &&
+         (status.st_uid == ::geteuid() || ::geteuid() == 0);
+}
+
+// The copy of a pool and its witnesses must belong to the pool's owner, also under `sudo`.
+Status run_as_pool_owner(const fs::path& rack_directory, const std::function<Status()>& function) {
+  if (::geteuid() != 0) return function();
+  struct stat file_status = {};
+  const gid_t group_id = ::getegid();
+  const bool is_owner = ::stat((rack_directory / "pool").c_str(), &file_status) == 0 &&
+                        ::setegid(file_status.st_gid) == 0 && ::seteuid(file_status.st_uid) == 0;
+  Status status = is_owner ? catch_exceptions(function)
+                           : make_system_error("cannot switch to the user id of the pool's owner");
+  if (::seteuid(0) != 0 || ::setegid(group_id) != 0)
+    return make_system_error("cannot restore the effective user and group ids");
+  return status;
 }
 
 // `target` is the next target of the link `pool`. Either that or the current one is `memory_path`.
@@ -226,7 +241,8 @@ Status move_pool_to_disk(const fs::path& rack_directory) {
   remove_unpublished_copies(rack_directory);
   const fs::path path = read_pool_link(rack_directory);
   if (!is_shared_memory_path(path) || !can_move_pool(rack_directory)) return {};
-  return move_pool(rack_directory, kDiskFileName, path);
+  return run_as_pool_owner(rack_directory,
+                           [&] { return move_pool(rack_directory, kDiskFileName, path); });
 }
 
 Status move_pool_to_memory(const fs::path& rack_directory) {
@@ -234,7 +250,8 @@ Status move_pool_to_memory(const fs::path& rack_directory) {
   if (!is_pool_moved_to_disk(rack_directory) || !can_move_pool(rack_directory)) return {};
   const fs::path path = make_shared_memory_path();
   RACKPOOL_TRY(check_free_memory(path, fs::file_size(rack_directory / kDiskFileName)));
-  RACKPOOL_TRY(move_pool(rack_directory, path, path));
+  RACKPOOL_TRY(
+      run_as_pool_owner(rack_directory, [&] { return move_pool(rack_directory, path, path); }));
   return populate_pool(path);
 }
 

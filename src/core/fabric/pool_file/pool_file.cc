@@ -385,6 +385,13 @@ bool PoolFile::is_same_file(const PoolFile& other) const {
          geometry_.pool_id == other.geometry_.pool_id;
 }
 
+bool PoolFile::is_replaced() const {
+  struct stat opened = {};
+  struct stat current = {};
+  return !device_ && fstat(get_descriptor(), &opened) == 0 && stat(path_.c_str(), &current) == 0 &&
+         (opened.st_dev != current.st_dev || opened.st_ino != current.st_ino);
+}
+
 bool PoolFile::try_lock_incarnation(Incarnation incarnation) const {
   return try_lock_range(F_WRLCK, static_cast<off_t>(incarnation), 1);
 }

@@ -96,6 +96,8 @@ class PoolFile {
   }
   // Whether both are the same file holding the same pool.
   [[nodiscard]] bool is_same_file(const PoolFile& other) const;
+  // Whether `get_path` leads to another file by now.
+  [[nodiscard]] bool is_replaced() const;
 
   // System calls instead of a mapping: they leave holes unallocated, and report a full file system.
   // A DAX device supports neither.

@@ -271,6 +271,8 @@ bool PoolFile::is_stopped_without_mark() const {
 
 Status PoolFile::mark_in_use(FilePreparer prepare_file) const {
   if (device_) return {};
+  // The pool may have moved between `open` and the caller's lock, which prevents any later move.
+  if (is_replaced()) return make_pool_file_error(path_, "was replaced");
   struct flock range = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kMarkLock, .l_len = 1};
   if (TEMP_FAILURE_RETRY(fcntl(get_descriptor(), F_OFD_SETLKW, &range)) != 0)
     return make_system_error(concatenate("cannot lock pool file ", path_));
