@@ -222,7 +222,8 @@ def test_ca_file_of_a_referral_target_is_used(tmp_path, start_server, make_rack,
 
 
 @pytest.mark.parametrize("table_name, registry_name",
-                         [(PUBLIC, f"{PUBLIC}:443"), (f"{PUBLIC}:443", PUBLIC)])
+                         [(PUBLIC, f"{PUBLIC}:443"), (f"{PUBLIC}:443", PUBLIC),
+                          (PUBLIC, f"{PUBLIC}:0443"), (f"{PUBLIC}:443", f"{PUBLIC}:00443")])
 @pytest.mark.parametrize("setting", ["ca_file", "mirrors"])
 def test_settings_apply_with_and_without_port_443(tmp_path, start_server, make_rack, table_name,
                                                   registry_name, setting):

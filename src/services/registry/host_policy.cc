@@ -9,10 +9,19 @@
 namespace rackpool::registry {
 namespace {
 
+// A connection uses the port's number. References keep its spelling, since stored names contain it.
+std::string normalize_port(std::string host) {
+  if (const std::size_t colon = host.rfind(':');
+      colon != std::string::npos && !host.ends_with(']')) {
+    while (colon + 2 < host.size() && host[colon + 1] == '0') host.erase(colon + 1, 1);
+  }
+  return host;
+}
+
 const HostOptions* find_host_options(const ClientOptions& options, const std::string& host) {
-  const std::string registry = normalize_registry(host);
+  const std::string registry = normalize_port(normalize_registry(host));
   for (const auto& [name, host_options] : options.hosts) {
-    if (normalize_registry(name) == registry) return &host_options;
+    if (normalize_port(normalize_registry(name)) == registry) return &host_options;
   }
   return nullptr;
 }
@@ -24,7 +33,8 @@ const HostOptions& get_host_options(const ClientOptions& options, const std::str
 }
 
 // HOST and HOST:443 name one TLS server. Returns the other name, or `host` for any other port.
-std::string get_tls_alias(const std::string& host) {
+std::string get_tls_alias(std::string host) {
+  host = normalize_port(std::move(host));
   if (host.ends_with(":443")) return host.substr(0, host.rfind(':'));
   return host.ends_with(']') || host.find(':') == std::string::npos ? host + ":443" : host;
 }
@@ -49,7 +59,7 @@ Result<Endpoint> parse_endpoint(const ClientOptions& options, const std::string&
   const bool may_use_plain_http =
       url->is_loopback() || get_host_options(options, host).allow_plain_http;
   return Endpoint{std::move(*url), host,
-                  !has_scheme && may_use_plain_http && !host.ends_with(":443")};
+                  !has_scheme && may_use_plain_http && !normalize_port(host).ends_with(":443")};
 }
 
 // An unreadable file fails a request as a rejected certificate does. It may be in the middle of a
@@ -84,6 +94,7 @@ Status add_host_files(const ClientOptions& options, const std::string& host,
   std::filesystem::directory_iterator entry;
   if (const std::filesystem::path& directory = options.certificates_directory; !directory.empty()) {
     entry = std::filesystem::directory_iterator(directory / host, error);
+    if (error) entry = std::filesystem::directory_iterator(directory / normalize_port(host), error);
     if (error) entry = std::filesystem::directory_iterator(directory / get_tls_alias(host), error);
   }
   for (; !error && entry != end(entry); entry.increment(error)) {
