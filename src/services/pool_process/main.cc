@@ -64,7 +64,10 @@ Status serve_until_signal(const PoolServerOptions& options) {
   RACKPOOL_TRY(migrate_pool(options.pool_file));
   RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
   if (file.get_geometry().is_native != 0) return serve_mailboxes(options.pool_file, signals);
-  RACKPOOL_ASSIGN(server, PoolServer::start(options));
+  auto result = catch_exceptions([&] { return PoolServer::start(options); });
+  // A failed start may have marked the file as in use. It has released its descriptors by now.
+  if (!result) std::ignore = file.mark_synchronised_if_unused();
+  RACKPOOL_ASSIGN(server, std::move(result));
   std::cout << "listening on " << server->get_address() << '\n' << std::flush;
   int signal_number = 0;
   sigwait(&signals, &signal_number);
