@@ -10,6 +10,7 @@
 #include "core/base/units.h"
 #include "core/base/waiting.h"
 #include "services/mount/fuse/keeper.h"
+#include "services/mount/layers/mount_table.h"
 #include "services/mount/manifest_check.h"
 
 namespace rackpool::mount {
@@ -21,6 +22,15 @@ constexpr Duration kRebuildTimeout = std::chrono::seconds(3);
 bool is_record_unusable(const Status& status) {
   return has_error(status, ErrorCode::not_found) || has_error(status, ErrorCode::corrupt) ||
          has_error(status, ErrorCode::invalid_argument);
+}
+
+// Whether a container has the tree as its root or as a volume.
+bool is_tree_in_use(const std::filesystem::path& record_path, std::uint64_t tree_number) {
+  const TreeRecord record(record_path);
+  const std::filesystem::path directory = record_path.parent_path().parent_path();
+  const TreeLayout layout{directory, std::to_string(tree_number)};
+  return record.has_snapshot() || !record.try_exclude_containers() ||
+         list_overlaid_trees(directory).contains(tree_number) || has_bind_mount_of_root(layout);
 }
 
 Status restore_tree(image::Store& store, const std::filesystem::path& record_path, bool has_keeper,
@@ -56,7 +66,8 @@ Status restore_tree(image::Store& store, const std::filesystem::path& record_pat
     if (!store.has_chain(key.tenant, key.chain_id)) return tl::unexpected(chain.error());
     if (!has_later_tree && (!has_keeper || record.is_current()))
       restored.pending_numbers.emplace(key, number);
-    if (has_keeper && is_current && stop_token.stop_requested())
+    if (has_keeper && is_current &&
+        (stop_token.stop_requested() || is_tree_in_use(record_path, number)))
       restored.kept_layers.emplace(number, entries);
     // The code may be that of a registry's response, which says nothing about the record.
     return make_error(ErrorCode::unavailable, chain.error().describe());
