@@ -122,3 +122,16 @@ def test_call_on_an_unmodified_file_works_as_on_overlayfs(make_rack, registry, c
         raise AssertionError(f"{call.__name__} failed: {error}") from error
     finally:
         container.communicate()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="A snapshot has only the record of the latest pull with its layers.")
+def test_removed_image_with_the_layers_of_another_leaves_no_record(cluster):
+    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
+    containerd, registry = cluster.start_containerd(0), cluster.registry
+    pull_as(containerd, "bob",
+            registry.push_image("bob", build_image([BASE_LAYER], {"Env": ["A=1"]})))
+    reference = registry.push_image("private", build_image([BASE_LAYER]))
+    containerd.remove_image(pull_as(containerd, "alice", reference))
+    wait_until(lambda: reference.encode() not in
+               rack.run_command("images", node=0, tenant="team-alice").stdout, timeout_s=3)

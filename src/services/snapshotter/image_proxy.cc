@@ -151,7 +151,14 @@ std::optional<std::set<registry::Digest>> ImageProxy::list_image_chain_ids(const
   for (const auto& image : list.images()) {
     if (!chain_ids_.contains(image.id())) {
       const auto chain_id = fetch_chain_id(context, image.id());
-      if (!chain_id) return std::nullopt;
+      if (!chain_id) {
+        if (chain_id.error().error_code() != grpc::RESOURCE_EXHAUSTED) return std::nullopt;
+        // The configuration exceeds the message size limit, and would at every later call.
+        for (const auto* names : {&image.repo_tags(), &image.repo_digests()}) {
+          for (const std::string& name : *names) chain_ids.merge(puller_.find_chain_ids(name));
+        }
+        continue;
+      }
       chain_ids_[image.id()] = *chain_id;
     }
     image_ids.insert(image.id());
@@ -161,8 +168,8 @@ std::optional<std::set<registry::Digest>> ImageProxy::list_image_chain_ids(const
   return chain_ids;
 }
 
-std::optional<registry::Digest> ImageProxy::fetch_chain_id(const Context& context,
-                                                           const std::string& image_id) {
+RpcResult<registry::Digest> ImageProxy::fetch_chain_id(const Context& context,
+                                                       const std::string& image_id) {
   // The rest of this JSON object is the image's configuration, which may be too large to parse.
   constexpr std::string_view kPrefix = R"({"chainID":")";
   cri::ImageStatusRequest request;
@@ -177,7 +184,7 @@ std::optional<registry::Digest> ImageProxy::fetch_chain_id(const Context& contex
       return *chain_id;
   }
   spdlog::warn("containerd reports no chain id for image {}: {}", image_id, status.error_message());
-  return std::nullopt;
+  return tl::unexpected(status.ok() ? grpc::Status(grpc::UNKNOWN, "no chain id") : status);
 }
 
 template <typename T>

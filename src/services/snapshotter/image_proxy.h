@@ -63,8 +63,7 @@ class ImageProxy final : public cri::ImageService::Service {
   // Returns the top chain id of each image of CRI, or nullopt after any error. Requires
   // ImageTagger::lock_for_removal.
   std::optional<std::set<registry::Digest>> list_image_chain_ids(const Context& context);
-  std::optional<registry::Digest> fetch_chain_id(const Context& context,
-                                                 const std::string& image_id);
+  RpcResult<registry::Digest> fetch_chain_id(const Context& context, const std::string& image_id);
   // Logs and counts an error.
   template <typename T>
   RpcResult<T> refuse_on_error(Result<T> result);

@@ -230,6 +230,22 @@ void ImagePuller::release_all_unused_images(const std::set<registry::Digest>* im
   });
 }
 
+std::set<registry::Digest> ImagePuller::find_chain_ids(std::string_view image_name) const {
+  const auto parsed = registry::Reference::parse(image_name);
+  if (!parsed) return {};
+  const std::vector<registry::Reference> references{*parsed,
+                                                    {parsed->repository, parsed->tag, std::nullopt},
+                                                    {parsed->repository, "", parsed->digest}};
+  std::set<registry::Digest> chain_ids;
+  for (const auto& [tenant, manifest_digest] : backend_.store->list_snapshotter_images()) {
+    for (const registry::Reference& reference : references) {
+      for (const image::ImageVersion& version : backend_.store->find_images(tenant, reference))
+        chain_ids.insert(version.chain_id);
+    }
+  }
+  return chain_ids;
+}
+
 void ImagePuller::prepare_start(const Pull& pull) const {
   if (pull.capacity_status) {
     const mount::TreeKey key{pull.tenant, pull.image->chain_id};

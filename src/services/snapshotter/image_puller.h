@@ -77,6 +77,8 @@ class ImagePuller {
   // Takes time in proportion to the number of images. With `image_chain_ids`, the top chain ids of
   // all images of containerd, it also releases a removed image that other images extend.
   void release_all_unused_images(const std::set<registry::Digest>* image_chain_ids = nullptr);
+  // Returns the top chain ids of all tenants' images with the tag or the digest of `image_name`.
+  [[nodiscard]] std::set<registry::Digest> find_chain_ids(std::string_view image_name) const;
 
  private:
   struct RunningPull {
