@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "core/index/slot.h"
 #include "core/node/access.h"
 #include "core/node/member.h"
 #include "core/rack_fixture.h"
@@ -184,6 +185,49 @@ TEST_F(AtomicQuotaTest, ConcurrentPublishesOfSeveralNodesShareTheQuota) {
   nodes.reserve(4);
   for (std::uint32_t id = 0; id < 4; ++id) nodes.push_back(join_node(id));
   EXPECT_EQ(count_saved_publishes(nodes), 1);
+}
+
+// A coarse sample reads at most the first half of this index. The quota is 32 MiB.
+class SkewedIndexQuotaTest : public RackFixture {
+ protected:
+  void SetUp() override {
+    create_rack({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 25});
+  }
+
+  // Saves values of 500 kB whose keys have both buckets in one half of the index.
+  static void put_skewed_values(Node& node, std::string_view tenant, int value_count,
+                                bool is_in_first_half) {
+    const Layout& layout = detail::Access::get_member(node)->layout;
+    const PoolOffset middle_offset = layout.index.get_bucket_offset(layout.index.bucket_count / 2);
+    const auto is_selected = [&](PoolOffset bucket_offset) {
+      return (bucket_offset < middle_offset) == is_in_first_half;
+    };
+    Session session = get_or_throw(node.open_session());
+    const std::string value(500'000, 'v');
+    for (int index = 0; value_count > 0; ++index) {
+      const std::string name = "skewed/" + std::to_string(index);
+      const Probe probe(layout, ObjectKind::value, {tenant, name});
+      if (!std::ranges::all_of(probe.buckets.lines, is_selected)) continue;
+      get_or_throw(session.put(probe.key, to_bytes(value)));
+      --value_count;
+    }
+  }
+};
+
+TEST_F(SkewedIndexQuotaTest, AnUnderestimateAdmitsNoPublishBeyondTheQuota) {
+  Node node = join_node(0);
+  put_skewed_values(node, "tenant", 40, false);
+  Session session = get_or_throw(node.open_session());
+  EXPECT_THAT(publish_values(session, "", 40), FailsWith(ErrorCode::full));
+}
+
+TEST_F(SkewedIndexQuotaTest, AnOverestimateRefusesNoPublishWithinTheQuota) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  // With these, the bound from the segment table cannot admit the publish.
+  put_skewed_values(node, "other", 16, false);
+  put_skewed_values(node, "tenant", 14, true);
+  EXPECT_THAT(publish_values(session, "", 40), IsOk());
 }
 
 class NewNodeQuotaTest : public RackFixture {

@@ -1,6 +1,7 @@
 #include "core/reclamation/byte_quota.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "core/base/backoff.h"
 #include "core/index/tenant_hashes.h"
@@ -47,20 +48,25 @@ void debit_account(auto& account, double bytes, double packing_ratio) {
   account.budget_bytes -= bytes;
 }
 
-std::unordered_map<std::uint64_t, TenantBytes> estimate_usage(Port& port, const Layout& layout,
-                                                              double quota_bytes,
-                                                              bool is_in_section) {
-  if (is_in_section)
-    return estimate_tenant_bytes(port, layout, kMaxErrorDivisor, kMaxSectionBucketCount);
-  for (std::uint64_t divisor = kMinErrorDivisor;; divisor *= 2) {
+// Returns `Sample::usages` and `Sample::margin_bytes`.
+std::pair<std::unordered_map<std::uint64_t, TenantBytes>, double> estimate_usage(
+    Port& port, const Layout& layout, double quota_bytes, bool is_in_section,
+    bool needs_precision) {
+  for (std::uint64_t divisor = is_in_section || needs_precision ? kMaxErrorDivisor
+                                                                : kMinErrorDivisor;
+       divisor < kMaxErrorDivisor; divisor *= 2) {
     auto usage = estimate_tenant_bytes(port, layout, divisor, layout.index.bucket_count);
-    const double safe_bytes = quota_bytes - kErrorFactor * get_pool_bytes(layout) / divisor;
+    const double margin_bytes = kErrorFactor * get_pool_bytes(layout) / divisor;
+    const double safe_bytes = quota_bytes - margin_bytes;
     const auto is_safe = [&](const auto& entry) {
       return get_total_bytes(entry.second) < safe_bytes;
     };
-    if (divisor == kMaxErrorDivisor || (safe_bytes > 0 && std::ranges::all_of(usage, is_safe)))
-      return usage;
+    if (safe_bytes > 0 && std::ranges::all_of(usage, is_safe))
+      return {std::move(usage), margin_bytes};
   }
+  const std::uint64_t max_bucket_count =
+      is_in_section ? kMaxSectionBucketCount : layout.index.bucket_count;
+  return {estimate_tenant_bytes(port, layout, kMaxErrorDivisor, max_bucket_count), 0};
 }
 
 // Smaller values fill some of the tails that `usages` predicts.
@@ -161,7 +167,7 @@ ByteQuota::Decision ByteQuota::decide_charge(const Charge& charge, PendingWrites
   if (needs_sample()) update_sample(charge.is_in_section, false);
   const Decision decision = add_charge(charge, pending);
   if (decision == Decision::admitted ||
-      (has_tenants_ && (!charge.confirms_refusal || sample_count_.load() != sample_count))) {
+      (has_precise_sample_ && (!charge.confirms_refusal || sample_count_.load() != sample_count))) {
     return decision;
   }
   update_sample(charge.is_in_section, true);
@@ -174,7 +180,8 @@ ByteQuota::Decision ByteQuota::add_charge(const Charge& charge, PendingWrites& p
   const double packing_ratio = get_packing_ratio(layout_, charge.max_block_bytes);
   const std::lock_guard lock(mutex_);
   Account& account = accounts_.try_emplace(tenant_hash, default_account_).first->second;
-  const double headroom_bytes = get_headroom_bytes(account.usage, quota_bytes_, packing_ratio);
+  const double headroom_bytes =
+      get_headroom_bytes(account.usage, quota_bytes_, packing_ratio) - margin_bytes_;
   if (bytes > headroom_bytes) return Decision::refused;
   if (bytes + account.unsampled_bytes + peer_declarations_.sum_bytes(tenant_hash) > headroom_bytes)
     return Decision::contended;
@@ -201,8 +208,8 @@ bool ByteQuota::confirm_charge(const Charge& charge, PendingWrites& pending) {
         get_headroom_bytes(usage == sample->usages.end() ? sample->default_usage : usage->second,
                            sample->quota_bytes, get_packing_ratio(layout_, charge.max_block_bytes));
     const std::uint64_t bytes = own_bytes + sample->declarations.sum_bytes(tenant_hash);
-    if (static_cast<double>(bytes) <= headroom_bytes) return true;
-    if (sample->has_tenants) break;
+    if (static_cast<double>(bytes) + sample->margin_bytes <= headroom_bytes) return true;
+    if (sample->is_precise()) break;
   }
   PendingWrites withdrawn{pending.back()};
   pending.pop_back();
@@ -257,7 +264,8 @@ ByteQuota::Sample ByteQuota::load_sample(bool is_in_section, bool needs_tenants)
     sample.default_usage = {max_value_bytes};
     return sample;
   }
-  sample.usages = estimate_usage(port_, layout_, sample.quota_bytes, is_in_section);
+  std::tie(sample.usages, sample.margin_bytes) =
+      estimate_usage(port_, layout_, sample.quota_bytes, is_in_section, needs_tenants);
   // Each sealing changes the measured tails. Without the margin, two nodes could disagree about a
   // tenant's last value.
   limit_tail_bytes(sample.usages,
@@ -306,10 +314,11 @@ void ByteQuota::update_sample(bool is_in_section, bool needs_tenants) {
   own_declaration_.declare_writes(pending_bytes_);
   lock.unlock();
   Sample sample = load_sample(is_in_section, needs_tenants);
-  has_tenants_ = sample.has_tenants;
+  has_precise_sample_ = sample.is_precise();
 
   lock.lock();
   quota_bytes_ = sample.quota_bytes;
+  margin_bytes_ = sample.margin_bytes;
   peer_declarations_ = std::move(sample.declarations);
   default_account_ = {sample.default_usage, get_budget_bytes(sample.default_usage)};
   accounts_.clear();
@@ -324,7 +333,7 @@ void ByteQuota::update_sample(bool is_in_section, bool needs_tenants) {
                             account.usage.tail_bytes};
     account.budget_bytes = get_budget_bytes(usage);
     if (quota_bytes_ - get_total_bytes(usage) <
-        default_account_.budget_bytes * layout_.parameters.node_count) {
+        std::max(margin_bytes_, default_account_.budget_bytes * layout_.parameters.node_count)) {
       tracked_mask |= get_tenant_bit(hash);
     }
   }

@@ -111,6 +111,11 @@ class ByteQuota {
     TenantBytes default_usage;
     std::unordered_map<std::uint64_t, TenantBytes> usages;
     PeerDeclarations declarations;
+    // The margin for the error of a coarse sample of the index. Zero at the maximum precision.
+    double margin_bytes = 0;
+
+    // Only such a sample can refuse a charge.
+    [[nodiscard]] bool is_precise() const { return has_tenants && margin_bytes == 0; }
   };
 
   // The latest sample that a thread inside a read section has taken for all such threads. Guarded
@@ -151,7 +156,7 @@ class ByteQuota {
   void credit_pending(std::string_view tenant, std::uint64_t bytes, PendingWrites& pending) const;
   void release_pending(PendingWrites& pending);
   // Unless `needs_tenants`, it reads the index only if the values of all tenants together may have
-  // reached the quota of one.
+  // reached the quota of one, and at the maximum precision only if a tenant is near its quota.
   [[nodiscard]] Sample load_sample(bool is_in_section, bool needs_tenants);
   // Returns a sample that has begun during the call. Concurrent calls share it. Whatever the number
   // of threads, each waits for at most one load and `renew_deadline / kLoadIntervalDivisor`.
@@ -185,8 +190,8 @@ class ByteQuota {
   // See PeerDeclarations.
   std::atomic<std::uint64_t> idle_declaration_count_{0};
   Mutex sample_mutex_;
-  // Whether the latest sample has read the index. Guarded by `sample_mutex_`.
-  bool has_tenants_ = false;
+  // Whether the latest sample is precise. Guarded by `sample_mutex_`.
+  bool has_precise_sample_ = false;
   // Without and with `needs_tenants`.
   std::array<SharedSample, 2> shared_samples_;
   // Notified after each load of a shared sample.
@@ -203,6 +208,7 @@ class ByteQuota {
   OwnDeclaration own_declaration_{port_, layout_};
   // Of the latest sample.
   PeerDeclarations peer_declarations_;
+  double margin_bytes_ = 0;
   // For a tenant that has none in `accounts_`.
   Account default_account_{};
 };
