@@ -180,3 +180,51 @@ def test_empty_option_value_does_not_consume_the_next_argument(rack):
     export = rack.run_command("export", "-").stdout
     rack.expect_error(EXIT_USAGE, "--tenant= has an empty value", "import", "--tenant=",
                       "--all-tenants", "-", input=export)
+
+
+def test_tenant_option_does_not_consume_the_next_option(rack):
+    rack.put_value("key", b"saved")
+    export = rack.run_command("export", "-").stdout
+    rack.expect_error(EXIT_USAGE, "--tenant has no value", "import", "--tenant", "--all-tenants",
+                      "-", input=export)
+    rack.run_command("import", "--tenant=--all-tenants", "-", input=export)
+
+
+def test_import_refuses_a_second_export_after_unaligned_padding(rack, tmp_path):
+    rack.put_value("key", b"saved")
+    export = rack.run_command("export", "-").stdout
+    for padding_bytes in (1, MIB // 4 - 5):
+        (tmp_path / "backup").write_bytes((2 * (export + bytes(padding_bytes))).ljust(MIB, b"\0"))
+        rack.expect_error(EXIT_CORRUPT, "more bytes follow", "import", tmp_path / "backup")
+
+
+def test_export_refuses_to_replace_a_progress_witness(make_rack, tmp_path):
+    rack = make_rack(1, "16MiB", pool_file=tmp_path / "pool")
+    rack.put_value("key", b"saved")
+    (tmp_path / "link").symlink_to("pool.progress")
+    for name in ("pool.progress", "link"):
+        rack.expect_error(EXIT_USAGE, "is the progress witness", "export", tmp_path / name)
+    rack.run_command("export", tmp_path / "backup.progress")
+
+
+def test_export_to_a_descriptor_never_damages_an_earlier_export(rack, tmp_path):
+    backup = tmp_path / "backup"
+
+    def run_export(mode, *arguments):
+        with backup.open(mode) as output:
+            return subprocess.call(rack.build_command("export", *arguments), stdout=output,
+                                   stderr=output)
+
+    rack.put_value("key", b"the earlier, longer value")
+    rack.run_command("export", "--all-tenants", backup)
+    earlier_export = backup.read_bytes()
+    rack.put_value("key", b"new")
+    for case in (("r+b", "--all-tenants", "-"), ("ab", "--all-tenants", "-"),
+                 ("ab", "--all-tenants", "/dev/stdout"), ("r+b", "/dev/stdout")):
+        assert run_export(*case) == EXIT_USAGE, case
+        assert backup.read_bytes() == earlier_export, case
+    for mode in ("r+b", "wb"):
+        backup.chmod(0o644)
+        assert run_export(mode, "--all-tenants", "/dev/stdout") == 0
+        assert backup.read_bytes() == rack.run_command("export", "--all-tenants", "-").stdout
+        assert backup.stat().st_mode & 0o777 == 0o600

@@ -65,6 +65,13 @@ bool is_pool_file(const fs::path& path) {
          prefix.back() == 0 && has_pool_header(path);
 }
 
+// Also true if the witness does not exist yet, since the pool would later write to `path`.
+bool is_progress_witness_path(const fs::path& path) {
+  fs::path resolved_path = resolve_output_path(path);
+  return resolved_path.extension() == ".progress" &&
+         fs::is_regular_file(resolved_path.replace_extension()) && is_pool_file(resolved_path);
+}
+
 // Returns the descriptor that `path` names, as /dev/stdout and /dev/fd/N do. `path` exists.
 std::optional<int> find_named_descriptor(const fs::path& path) {
   if (!fs::is_symlink(path)) return std::nullopt;
@@ -78,17 +85,50 @@ Status write_to_descriptor(int descriptor, const std::string& name,
                            const std::function<Status(std::FILE*)>& write) {
   if (::fcntl(descriptor, F_GETFD) != 0)
     return make_error(ErrorCode::io_error, "cannot open " + name + ": no inherited descriptor");
+  // An empty file will hold only the export. This has no effect on another user's file.
+  if (struct stat status = {}; ::fstat(descriptor, &status) == 0 && status.st_size == 0)
+    ::fchmod(descriptor, 0600);
   const File file(::fdopen(::dup(descriptor), "w"), std::fclose);
   return file ? write_durably(file.get(), name, write) : make_system_error("cannot open " + name);
 }
 
-// Whether text on standard error would become part of `file`, as under nohup.
-bool receives_standard_error(std::FILE* file) {
+// Whether text on standard error would become part of the file of `descriptor`, as under nohup.
+bool receives_standard_error(int descriptor) {
   struct stat file_status = {};
   struct stat error_status = {};
-  return ::fstat(::fileno(file), &file_status) == 0 && ::fstat(STDERR_FILENO, &error_status) == 0 &&
+  return ::fstat(descriptor, &file_status) == 0 && ::fstat(STDERR_FILENO, &error_status) == 0 &&
          file_status.st_dev == error_status.st_dev && file_status.st_ino == error_status.st_ino &&
          !S_ISCHR(file_status.st_mode);
+}
+
+// Returns the offset at which a write to `descriptor` would overwrite bytes of a regular file.
+std::optional<off_t> find_overwrite_offset(int descriptor) {
+  struct stat status = {};
+  if (::fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode) ||
+      (::fcntl(descriptor, F_GETFL) & O_APPEND) != 0)
+    return std::nullopt;
+  const off_t offset = ::lseek(descriptor, 0, SEEK_CUR);
+  return offset < status.st_size ? std::optional(offset) : std::nullopt;
+}
+
+// Returns nullopt unless `path` starts with the header of an export.
+std::optional<std::string> read_earlier_tenant(const std::string& path) {
+  const File file(std::fopen(path.c_str(), "re"), std::fclose);
+  if (!file) return std::nullopt;
+  const Result<std::string> tenant = BackupReader(file.get(), path).read_header();
+  return tenant ? std::optional(*tenant) : std::nullopt;
+}
+
+// Whether a write to `descriptor` would overwrite bytes of a regular file, or follow an export in
+// it. `import` refuses a file with bytes after an export.
+bool would_damage_file(int descriptor) {
+  // Nothing is written to a descriptor that is read-only or was not inherited.
+  if (::fcntl(descriptor, F_GETFD) != 0 || (::fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY)
+    return false;
+  const std::string path = concatenate("/proc/self/fd/", descriptor);
+  std::error_code ignored;
+  return find_overwrite_offset(descriptor) ||
+         (fs::is_regular_file(path, ignored) && read_earlier_tenant(path));
 }
 
 // Replaces a regular file only once `write` has succeeded and its bytes are durable.
@@ -183,21 +223,38 @@ class ExportCommand : public BackupCommand {
       return make_error(ErrorCode::invalid_argument,
                         path_ + " is a pool file, which the export would overwrite");
     }
-    const std::optional<int> descriptor = is_regular ? find_named_descriptor(path_) : std::nullopt;
+    std::optional<int> descriptor = is_regular ? find_named_descriptor(path_) : std::nullopt;
+    if (path_ == "-") descriptor = STDOUT_FILENO;
+    if (descriptor && would_damage_file(*descriptor)) {
+      // An error message would damage the file too.
+      if (receives_standard_error(*descriptor)) std::cerr.setstate(std::ios::failbit);
+      if (path_ == "-" || find_overwrite_offset(*descriptor) != 0) {
+        return make_error(ErrorCode::invalid_argument,
+                          concatenate("the export would damage the existing contents of ",
+                                      path_ == "-" ? "standard output" : path_,
+                                      "; give the file's path to replace it"));
+      }
+      // The file was opened without O_TRUNC, so it is replaced as if `path_` were its own path.
+      descriptor.reset();
+    }
     const bool replaces_file = is_regular && !descriptor;
     const std::optional<std::string> earlier_tenant =
-        replaces_file || is_device ? read_earlier_tenant() : std::nullopt;
+        replaces_file || is_device ? read_earlier_tenant(path_) : std::nullopt;
     if (earlier_tenant && !has_all_tenants_ && !options.has_explicit_tenant)
       RACKPOOL_TRY(check_earlier_tenant(*earlier_tenant, tenant));
     const bool overwrites_device = is_device && earlier_tenant;
     const bool is_file = replaces_file || (path_ != "-" && !fs::exists(path_));
+    if (is_file && is_progress_witness_path(path_)) {
+      return make_error(ErrorCode::invalid_argument,
+                        path_ + " is the progress witness of a pool file");
+    }
     std::error_code ignored;
     const fs::path spool_directory =
         is_file ? resolve_output_path(path_).parent_path() : fs::temp_directory_path(ignored);
     Result<ExportSummary> summary;
     bool shares_standard_error = false;
     const auto write_export = [&](std::FILE* file) -> Status {
-      shares_standard_error = receives_standard_error(file);
+      shares_standard_error = receives_standard_error(::fileno(file));
       const std::string name = overwrites_device ? "a file in " + spool_directory.native() : path_;
       BackupWriter writer(file, file == stdout ? "standard output" : name);
       summary = export_values(node, tenant, writer, spool_directory);
@@ -213,14 +270,6 @@ class ExportCommand : public BackupCommand {
     if (shares_standard_error) std::cerr.setstate(std::ios::failbit);
     std::cerr << kExportSummaryPrefix << summary->value_count << '\n';
     return summary->completeness;
-  }
-
-  // Returns nullopt unless `path_` starts with the header of an export.
-  [[nodiscard]] std::optional<std::string> read_earlier_tenant() const {
-    const File file(std::fopen(path_.c_str(), "re"), std::fclose);
-    if (!file) return std::nullopt;
-    const Result<std::string> tenant = BackupReader(file.get(), path_).read_header();
-    return tenant ? std::optional(*tenant) : std::nullopt;
   }
 
   // A forgotten option must not replace the backup of other tenants with that of the default one.

@@ -42,8 +42,8 @@ std::size_t measure_summary_line(std::string_view text) {
 }
 
 // The rest of a block device's capacity may follow an export, also in a pipe or a copy, which then
-// ends with a whole sector. A second export may not, directly or at the start of any later sector,
-// since its values would be ignored.
+// ends with a whole sector. A second export may not, at any offset, since its values would be
+// ignored.
 // Advances `offset`, the position in `file`, by the bytes that it reads.
 bool has_valid_remainder(std::FILE* file, std::uint64_t& offset) {
   constexpr std::uint64_t kSectorBytes = 512;
@@ -51,18 +51,12 @@ bool has_valid_remainder(std::FILE* file, std::uint64_t& offset) {
     return true;
   std::string buffer(kBackupBlockBytes, 0);
   std::uint64_t export_bytes = offset;
-  // Each read ends at a sector boundary, so that none splits kMagic.
-  while (const std::size_t size =
-             std::fread(buffer.data(), 1, buffer.size() - offset % kSectorBytes, file)) {
-    const std::string_view chunk(buffer.data(), size);
-    if (offset == export_bytes) {
-      export_bytes += measure_summary_line(chunk);
-      if (chunk.substr(export_bytes - offset).starts_with(kMagic)) return false;
-    }
-    for (std::size_t index = (kSectorBytes - offset % kSectorBytes) % kSectorBytes; index < size;
-         index += kSectorBytes) {
-      if (chunk.substr(index).starts_with(kMagic)) return false;
-    }
+  // Keeps the end of the previous chunk, since a read may split kMagic.
+  std::string search_window;
+  while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), file)) {
+    if (offset == export_bytes) export_bytes += measure_summary_line({buffer.data(), size});
+    if (search_window.append(buffer, 0, size).find(kMagic) != std::string::npos) return false;
+    search_window.erase(0, search_window.size() - std::min(search_window.size(), kMagic.size()));
     offset += size;
   }
   return offset == export_bytes || offset % kSectorBytes == 0;

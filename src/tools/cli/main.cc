@@ -93,12 +93,20 @@ std::vector<std::string> extract_trailing_arguments(std::vector<std::string>& ar
   return trailing_arguments;
 }
 
-// CLI11 would take the argument after "--name=" as the option's value.
+// CLI11 would take the argument after "--name=" as the option's value, and likewise an option after
+// "--tenant", which an empty shell variable has left without its value.
 Status check_no_empty_option_value(const std::vector<std::string>& arguments) {
+  bool is_tenant_value = false;
   for (const std::string& argument : arguments) {
     if (argument == "--") break;
     if (argument.starts_with("--") && argument.find('=') == argument.size() - 1)
       return make_error(ErrorCode::invalid_argument, argument + " has an empty value");
+    if (is_tenant_value && argument.starts_with("--")) {
+      return make_error(ErrorCode::invalid_argument,
+                        concatenate("--tenant has no value before ", argument,
+                                    "; for a tenant of that name, give --tenant=", argument));
+    }
+    is_tenant_value = argument == "--tenant";
   }
   return {};
 }
