@@ -287,6 +287,7 @@ void Membership::renew_lease(Epoch epoch, TimePoint now) {
   }
   lease_history_.record(epoch, runtime_.get_time());
   boost_history_.record(epoch, now);
+  has_old_section_.store(quiescent_epoch_ < boost_history_.get_deadline_epoch());
   sections_.boost_sections_before(boost_history_.get_deadline_epoch());
 }
 

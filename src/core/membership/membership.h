@@ -66,6 +66,8 @@ class Membership {
   [[nodiscard]] SectionTable& get_sections() { return sections_; }
   [[nodiscard]] PoolOffset get_record_offset() const { return record_offset_; }
   [[nodiscard]] bool is_ticker() const { return is_ticker_.load(); }
+  // Whether a read section of this node has been open for `boost_age`.
+  [[nodiscard]] bool has_old_section() const { return has_old_section_.load(); }
   // Whether some node lags by more than healthy nodes do, so that no grace period can end.
   [[nodiscard]] bool is_grace_period_stalled() const;
   // Whether a block that was seen unlinked before `epoch` was read may now be reused.
@@ -127,6 +129,7 @@ class Membership {
   std::atomic<Epoch> safe_epoch_{};
   std::atomic<Epoch> extension_deadline_epoch_{};
   std::atomic<bool> is_ticker_{false};
+  std::atomic<bool> has_old_section_{false};
 
   // Agent thread only. Ages are measured in time, since ticks slow down under overload.
   EpochHistory history_;

@@ -463,6 +463,8 @@ template <typename Attempt>
         break;
       }
       if (member_.runtime.get_time() >= deadline || !member_.port.is_attached()) break;
+      // That section may belong to another session of this thread.
+      if (member_.membership.has_old_section()) break;
       member_.runtime.sleep_for(member_.layout.parameters.tick_interval);
       failures_ = {};
     }
@@ -505,7 +507,8 @@ template <typename Attempt>
 void SessionWriter::wait_for_reservation(std::uint64_t filter) const {
   const PoolParameters& parameters = member_.layout.parameters;
   const TimePoint deadline = member_.runtime.get_time() + parameters.renew_deadline / 2;
-  while (reservation_.has_active_filter(filter) && member_.runtime.get_time() < deadline)
+  while (reservation_.has_active_filter(filter) && !member_.membership.has_old_section() &&
+         member_.runtime.get_time() < deadline)
     member_.runtime.sleep_for(parameters.tick_interval);
 }
 
