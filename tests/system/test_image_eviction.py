@@ -70,6 +70,25 @@ def test_refetch_does_not_wait_for_another_tenants_registry(make_rack, registry,
         assert slow_reader.wait() == 0
 
 
+@pytest.mark.deadline
+def test_refetch_of_large_frame_does_not_wait_for_another_tenants_registry(make_rack, registry):
+    # A span uses the blob's lock only if it is at most a quarter of the pool.
+    rack, data = make_rack(2, "512MiB", None), generate_bytes(6 * MIB)
+    layer = build_layer({"data": data, "padding": b"x" * (110 * MIB)}, "zstd")
+    reference = registry.push_image("app", build_image([layer]))
+    with SlowProxy(registry.port, 500 * MIB) as proxy:
+        slow_root, root = mount_evicted_image(
+            rack, [reference.replace(registry.host, proxy.host), reference])
+        proxy.bytes_per_second, proxy.requests = 128 << 10, []
+        slow_reader = start_reader(slow_root / "data")
+        wait_until(lambda: proxy.requests)
+        start_time = time.monotonic()
+        assert (root / "data").read_bytes() == data
+        # The timeout is 1 s for a span of any size.
+        assert time.monotonic() - start_time < 5
+        assert slow_reader.wait() == 0
+
+
 def test_evicted_page_of_small_gzip_members_refetches_one_span(make_rack, registry):
     generator, member_bytes = random.Random(0), 65280
     words = [generator.randbytes(32).hex().encode() for _ in range(100)]

@@ -27,10 +27,8 @@ constexpr Duration kMinRequestPollInterval = 200us;
 constexpr Duration kMaxRequestPollInterval = 10ms;
 // A waiter downloads the span itself once its requests have been lost for this long.
 constexpr Duration kLostRequestTimeout = 500ms;
-// A wait for another repository's fetch ends after the longer of these two, or after a stall of the
-// first.
+// Limits the wait for another repository's fetch of a span of any size.
 constexpr Duration kBlobLockTimeout = 1s;
-constexpr Duration kBlobLockTimeoutPerMebibyte = 50ms;
 
 // Tables and the containers' writable layers need the rest of the file system more. A tmpfs is
 // memory, so there the node's spill files take only a quarter of the space that other files leave.
@@ -144,8 +142,6 @@ Status SpanFetcher::run_under_blob_lock(const Request& request, std::size_t span
                                         const std::function<Result<bool>()>& read_page,
                                         const Download& download,
                                         const std::function<void()>& report_progress) {
-  const Duration timeout = std::max<Duration>(
-      kBlobLockTimeout, (reader_.get_span_bytes(span_index) >> 20) * kBlobLockTimeoutPerMebibyte);
   const TimePoint start_time = Clock::now();
   TimePoint poll_time = start_time;
   bool has_page = false;
@@ -153,11 +149,11 @@ Status SpanFetcher::run_under_blob_lock(const Request& request, std::size_t span
   const auto poll_page = [&]() -> Status {
     return has_page ? Status{} : read_page().map([&](bool is_present) { has_page = is_present; });
   };
-  const auto check_timeout = [&](Duration stall_duration) -> Status {
+  const auto check_timeout = [&](Duration /*stall_duration*/) -> Status {
     const TimePoint now = Clock::now();
     request.on_blob_lock_wait(now - std::exchange(poll_time, now));
     report_progress();
-    has_timed_out = stall_duration >= kBlobLockTimeout || now - start_time >= timeout;
+    has_timed_out = now - start_time >= kBlobLockTimeout;
     return has_timed_out ? make_error(ErrorCode::timeout) : poll_page();
   };
   const auto download_if_absent = [&](const std::function<void()>& report_blob_progress) -> Status {
