@@ -134,6 +134,26 @@ def test_unread_pages_evict_no_running_image(make_rack, registry, command, unrea
         container.communicate()
 
 
+@pytest.mark.parametrize("command, new_layer_mib", [("mount", 32), ("run", 50)])
+def test_load_does_not_evict_its_pooled_base_layer(make_rack, registry, command, new_layer_mib):
+    rack = make_rack(2, "128MiB", None)
+    layers = [build_layer({"data": generate_bytes(20 * MIB, seed)}, "none") for seed in range(5)]
+    for index, layer in enumerate(layers):
+        run_shell(rack, push_shell_image(registry, layer, name=f"finished{index}"),
+                  "cat /data >/dev/null")
+    # The load ranks as used 5 s ago, so it displaces only images whose last use is older.
+    time.sleep(8)
+    base_layer = layers[0]
+    new_layer = build_layer({"new": generate_bytes(new_layer_mib * MIB, len(layers))}, "none")
+    image = push_shell_image(registry, base_layer, new_layer, name="finished0")
+    assert registry.count_blob_bytes([base_layer.digest]) == base_layer.size
+    if command == "mount":
+        (rack.mount_image(image, node=1) / "data").read_bytes()
+    else:
+        run_shell(rack, image, "cat /data >/dev/null", node=1)
+    assert registry.count_blob_bytes([base_layer.digest]) == base_layer.size
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=False,
                    reason="A node serves a spilled span only to readers of the same repository.")
 def test_frame_larger_than_the_pool_is_refetched_once_for_all_repositories(make_rack, registry):

@@ -129,9 +129,14 @@ void PageUsage::protect_segment(SegmentId segment, Duration duration,
     return encode_protection(std::max(decode_protection(word), end_epoch));
   });
   if (!use_age) return;
-  const std::uint64_t use_epoch = epoch - std::min(epoch, count_ticks(*use_age));
   update_word(offset, [&](std::uint64_t word) {
-    return (word & kFlagMask) | kReusedBit | std::max(use_epoch, get_use_epoch(word));
+    // Marking a new segment as reused would rank it at its last insert instead of at `use_age`.
+    // For an unmarked segment, choose_coldest adds kUnusedSegmentAge to the stored age.
+    const bool is_reused = (word & kReusedBit) != 0 || *use_age < kUnusedSegmentAge;
+    const Duration stored_age = is_reused ? *use_age : *use_age - kUnusedSegmentAge;
+    const std::uint64_t use_epoch = epoch - std::min(epoch, count_ticks(stored_age));
+    return (word & kFlagMask) | (is_reused ? kReusedBit : 0) |
+           std::max(use_epoch, get_use_epoch(word));
   });
 }
 

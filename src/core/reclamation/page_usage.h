@@ -35,7 +35,8 @@ class PageUsage {
   void record_first_pass(std::uint64_t position_hash);
   // Removes the position, and returns whether it was in the set.
   [[nodiscard]] bool take_first_pass(std::uint64_t position_hash);
-  // With `use_age`, also marks the segment as reused, and raises its last use to that long ago.
+  // With `use_age`, also ranks the segment as used at most that long ago. A `use_age` below
+  // kUnusedSegmentAge marks it as reused.
   void protect_segment(SegmentId segment, Duration duration, std::optional<Duration> use_age = {});
   void mark_segment(SegmentId segment);
 

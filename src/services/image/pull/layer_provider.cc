@@ -28,6 +28,9 @@ constexpr Duration kCongestedRoundTrip = 25ms;
 // progress report.
 constexpr unsigned kSamplePeriod = 4;
 constexpr unsigned kRenewalPeriod = 10;
+// Equals PageUsage's kUnusedSegmentAge, so that an unread image's pooled layers rank with its new
+// ones: below running images, and above those that have been idle for longer.
+constexpr Duration kUnreadImageUseAge = 5s;
 
 template <typename T>
 Result<T> add_layer_to_error(const ImageLayer& layer, Result<T> result) {
@@ -449,7 +452,7 @@ void LayerProvider::protect_pages(std::span<const Digest> digests) {
   std::unique_lock lock(sample_mutex_);
   const std::uint64_t image_bytes = std::max(sampled_bytes_ * kSamplePeriod, blob_bytes_);
   lock.unlock();
-  std::optional<Duration> use_age;
+  Duration use_age = kUnreadImageUseAge;
   if (record_.owner != Owner::mount_command &&
       image_bytes <= context_.pool.get_properties().capacity_bytes / 2) {
     use_age = 0s;
