@@ -15,9 +15,9 @@ from container_fixtures import (  # noqa: F401
 from containerd_fixtures import (  # noqa: F401
     POOL_LAYERS, build_data_image, get_fallback_count, hash_data, is_snapshotter_reachable,
     start_cluster)
-from image_builder import build_layer
+from image_builder import build_image, build_layer
 from outage_faults import CACHE_MODES, OUTAGE_CASES, inject_outage
-from rack_driver import EXIT_UNAVAILABLE, wait_until
+from rack_driver import EXIT_FULL, EXIT_UNAVAILABLE, wait_until
 
 pytestmark = [requires_containers, pytest.mark.deadline]
 
@@ -154,6 +154,19 @@ def test_span_is_fetched_once_without_the_pool_and_with_a_full_disk(make_rack, r
         with inject_outage(rack, "cut"):
             assert read_backwards(root / "data") == DATA
         assert registry.count_blob_bytes([DATA_LAYER.digest]) < 1.1 * len(DATA)
+
+
+def test_span_is_fetched_at_most_twice_with_a_full_index_and_no_spill_space(make_rack, registry):
+    rack = make_rack(1, "128MiB", None, index_capacity=128)
+    layer = build_layer({"data": DATA}, "zstd")
+    with mount_images_tmpfs(rack):
+        root = rack.mount_image(registry.push_image("app", build_image([layer])))
+        assert any(
+            rack.run_command("put", "key", tenant=f"t{index}", check=False).returncode == EXIT_FULL
+            for index in range(1000))
+        registry.reset_counters()
+        assert read_backwards(root / "data") == DATA
+        assert registry.count_blob_bytes([layer.digest]) <= 2 * layer.size
 
 
 def test_containerd_starts_pods_during_an_outage(cluster):

@@ -1,4 +1,4 @@
-// The latest pages that neither the pool nor the disk has accepted. Without them, a node in that
+// The latest pages that neither the pool nor the disk can keep. Without them, a node in that
 // state would fetch a whole span for each page that it reads.
 #pragma once
 

@@ -181,7 +181,8 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
   std::unique_lock lock(mutex_);
   const auto fetch_time = fetch_times_[span_index];
   lock.unlock();
-  bool is_spilling = !should_insert || (fetch_time && Clock::now() - *fetch_time < kSpillTimeout);
+  const bool is_repeated = fetch_time && Clock::now() - *fetch_time < kSpillTimeout;
+  bool is_spilling = !should_insert || is_repeated;
   const auto fetch_range = [&](registry::ByteRange range, const registry::BlobSink& sink) {
     return request.fetch_range(
         range, [&](Bytes bytes) { return on_progress().and_then([&] { return sink(bytes); }); });
@@ -195,6 +196,8 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
   const auto store_page = [&](std::uint32_t page_index, Bytes page) -> Status {
     const Digest& digest = get_pages()[page_index].digest;
     is_spilling = is_spilling && spill_page(page_index, page);
+    // The pool may accept a page and then drop it for a later one, as in the previous fetch.
+    if (is_repeated && !is_spilling) page_buffer_.add_page(digest, page);
     request.on_page(digest, page);
     if (should_insert || !is_spilling || page_index == request.page_index) {
       return inserter.add_page(make_content_key(digest).name, page,

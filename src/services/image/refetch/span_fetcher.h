@@ -6,7 +6,7 @@
 // A span normally goes into the pool. If the pool cannot keep it, every read would fetch it again,
 // so the node also writes pages to a spill file: those that the pool refuses, those of a span that
 // it fetches twice in a short time, and those of a span that is too large for the pool, such as a
-// whole zstd frame. Refused pages for which the disk has no space go to the node's PageBuffer.
+// whole zstd frame. Without disk space, the first two kinds go to the node's PageBuffer.
 //
 // The node that has spilled a large span keeps its load lock, and serves it to the rack. A waiter
 // stores the index of the page that it needs in a request page, and the holder copies that page
