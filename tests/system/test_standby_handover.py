@@ -2,14 +2,18 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import pytest
 
-from rack_driver import is_running, wait_until
+from rack_driver import is_running, needs_root, wait_until
 from stored_files import BOOT_ID_OFFSET
+from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
+from test_full_file_system import limit_free_space
 from test_lost_pages import take_token
 from test_native_failover import is_serving
+from test_pool_witnesses import list_witnesses
 
 
 def start_pool_processes(create_rack, pool_file):
@@ -58,3 +62,49 @@ def test_clean_stop_synchronises_the_file_if_the_standby_has_just_died(create_ra
     os.kill(server_pid, signal.SIGTERM)
     wait_until(lambda: not is_running(server_pid))
     assert is_synchronised(pool_file)
+
+
+@needs_root
+def test_standby_takes_over_after_the_volatile_witness_was_deleted(create_rack, tmp_path):
+    pool_file = tmp_path / "pool"
+    server, standby = start_pool_processes(create_rack, pool_file)
+    witnesses = list_witnesses(pool_file)
+    assert witnesses
+    for witness in witnesses:
+        witness.unlink()
+    stop_pool_process(server)
+    wait_until(lambda: is_serving(standby))
+    stop_pool_process(standby)
+    assert is_synchronised(pool_file)
+
+
+@needs_root
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_takeover_preserves_a_write_back_error(disk, create_rack, is_killed):
+    """Only the server can record the error, or with `is_killed` only the standby."""
+    pool_file = disk.mount_point / "pool"
+    server, standby, node = create_rack(), create_rack(), create_rack()
+
+    def start_pool_process(rack):
+        rack.run_command("pool", "--detach", "--standby", pool_file=pool_file, nodes=1,
+                         pool_size="32MiB")
+
+    with limit_free_space(disk.mount_point):
+        start_pool_process(server)
+    if is_killed:
+        start_pool_process(standby)
+    node.run_command("node", "--detach", node=0, pool_file=pool_file)
+    with lock_cached_pages(pool_file):
+        with disk.fail_writes():
+            node.put_value("key", VALUES["key-0"])
+        # A file description that is opened after this call does not report the error.
+        assert subprocess.run(["sync", pool_file], capture_output=True).returncode != 0
+        if not is_killed:
+            start_pool_process(standby)
+            time.sleep(0.5)
+        os.kill(server.get_status()["pool"]["pid"], signal.SIGKILL if is_killed else signal.SIGTERM)
+        wait_until(lambda: is_serving(standby))
+        stop_pool_process(standby)
+        assert not is_synchronised(pool_file)
+        results = [rack.run_command("down", check=False) for rack in (node, server, standby)]
+        assert "failed writes" in results[-1].stderr

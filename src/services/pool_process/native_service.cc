@@ -28,7 +28,8 @@ class NativeService {
     RACKPOOL_TRY(serve_until_signal(*server));
     // `shut_down` holds kServerLock while it synchronises a file, so that is left to the last pool
     // process. If the standby has ended too, this one is the last.
-    if (is_file && fabric_.get_runtime().get_time() < standby_expiry_time_) {
+    if (is_file && fabric_.get_runtime().get_time() < standby_expiry_time_ &&
+        server->prepare_handover()) {
       server->release_claim();
       server.reset();
       if (wait_for_successor()) return {};

@@ -33,6 +33,9 @@ class Mapping {
   // For the pool process, after its last store: lets a pool in a file survive a restart of the
   // host.
   [[nodiscard]] virtual Status persist() { return {}; }
+  // For a pool process that omits `persist`: records the state that its successor needs to open and
+  // synchronise a pool file.
+  [[nodiscard]] virtual Status prepare_handover() { return {}; }
 
   // The addresses of the file's first byte.
   std::byte* for_loads = nullptr;

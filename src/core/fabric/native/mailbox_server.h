@@ -23,6 +23,8 @@ class MailboxServer {
   // Increases unless the serving thread hangs.
   [[nodiscard]] std::uint64_t get_poll_count() const { return published_poll_count_.load(); }
   void stop_serving() { server_.stop(); }
+  // Must succeed before `release_claim` replaces `shut_down` for a regular file.
+  [[nodiscard]] Status prepare_handover() { return mapping_->prepare_handover(); }
   // Stops serving. Any host can start the next pool process once this object is destroyed.
   void release_claim();
   // Also marks a pool file as synchronised, which may take longer than a lease.

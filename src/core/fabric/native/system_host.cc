@@ -8,6 +8,7 @@
 #include "core/base/errors.h"
 #include "core/fabric/native/host.h"
 #include "core/fabric/pool_file/pool_mapping.h"
+#include "core/fabric/pool_file/progress_witness.h"
 
 namespace rackpool::native {
 namespace {
@@ -45,6 +46,14 @@ class SystemMapping final : public Mapping {
 
   [[nodiscard]] Status persist() override {
     return locked_file_ ? locked_file_->mark_synchronised() : Status{};
+  }
+
+  // See invariants 1 and 4 in use_mark.cc.
+  [[nodiscard]] Status prepare_handover() override {
+    if (!locked_file_) return {};
+    RACKPOOL_TRY(ProgressWitness::create_volatile_witness(*locked_file_));
+    locked_file_->record_write_errors();
+    return {};
   }
 
  private:
@@ -163,6 +172,8 @@ class SystemHost final : public Host {
 
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     RACKPOOL_ASSIGN(locked_file, reopen_file());
+    // `locked_file` does not report a write-back error that was reported before it was opened.
+    file_.record_write_errors();
     RACKPOOL_TRY(locked_file.lock_for_pool_process(prepare_file_));
     if (!locked_file.try_lock_incarnation(kServerLock))
       return make_system_error(concatenate("cannot lock pool file ", path_));
