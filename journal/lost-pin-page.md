@@ -19,7 +19,7 @@ advisory load history, under a 32-bit check, while it has a pin. A pinned segmen
 - A node of 0.2.0 neither writes nor respects the replica. If it releases a newer node's pins, their replica stays until a newer node releases it.
 - One loss that covers both replicas is not detected. With the default `lock_capacity`, they are at least 256 KiB apart.
 - In a pool of 0.2.0, the history has room for about 64 node ids per MiB of segment size, and host words have no replica. Pins whose
-  host word is lost stay until their node id pins again, and then belong to its current host.
+  host word is lost stay until their node id pins again or [repairs them](missing-pin-replica.md), and then belong to its current host.
 
 ## The other tables, by their code
 

@@ -159,6 +159,23 @@ TEST_F(PinTest, PinAndItsHostSurviveALostPageOfEitherReplica) {
   EXPECT_EQ(get_status().pinned_bytes, 0);
 }
 
+TEST_F(PinTest, RepairRestoresEitherReplicaButNoReleasedPin) {
+  Node node = join_node(kLastNode);
+  Session session = get_or_throw(node.open_session());
+  const Layout layout = get_layout(session);
+  const std::array offsets{get_or_throw(insert_and_pin(session, kHost, 0))};
+  for (const std::uint64_t replica : {1, 0, 1}) {
+    zero_bytes(layout.pin_hosts + replica * layout.pin_replica_stride_bytes,
+               layout.lock_names - layout.pin_hosts);
+    ASSERT_THAT(page_cache::repair_pins(session, kOtherHost, offsets), IsOk());
+    ASSERT_THAT(page_cache::repair_pins(session, kHost, offsets), IsOk());
+    EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
+  }
+  ASSERT_THAT(release_pins(session, kHost), IsOk());
+  ASSERT_THAT(page_cache::repair_pins(session, kHost, offsets), IsOk());
+  EXPECT_EQ(get_status().pinned_bytes, 0);
+}
+
 TEST_F(PinTest, PinOfAnUnlinkedPageSurvivesALostPermissionWord) {
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
@@ -205,6 +222,24 @@ TEST_F(UnpaddedPinTest, PinSurvivesALostPageAndTheLoadHistoryPinsNothing) {
   ASSERT_THAT(
       PagePinner(session, kHost).pin_page({"t", "0"}, to_mutable_bytes(page).first(kPageBytes)),
       IsOk());
+  ASSERT_THAT(release_pins(session, kHost), IsOk());
+  EXPECT_EQ(get_status().pinned_bytes, 0);
+}
+
+TEST_F(UnpaddedPinTest, RetainedPinWithoutAReplicaSurvivesALostPage) {
+  Node node = join_node(kLastNode);
+  Session session = get_or_throw(node.open_session());
+  const Layout layout = get_layout(session);
+  const std::array offsets{get_or_throw(insert_and_pin(session, kHost, 0))};
+  // Release 0.2.0 writes no second replica.
+  zero_bytes(layout.load_history + kLineBytes, layout.load_history_entry_count * kWordBytes);
+  ASSERT_THAT(release_pins(session, kHost, offsets), IsOk());
+  zero_bytes(layout.pin_hosts, layout.index.offset - layout.pin_hosts);
+  EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
+  fill_pool_with_values(session);
+  EXPECT_TRUE(has_page_at(offsets[0], 0));
+  // The release needs the host word, which has no replica in this layout.
+  ASSERT_THAT(page_cache::repair_pins(session, kHost, offsets), IsOk());
   ASSERT_THAT(release_pins(session, kHost), IsOk());
   EXPECT_EQ(get_status().pinned_bytes, 0);
 }

@@ -93,6 +93,20 @@ std::vector<SegmentId> PinTable::list_pins(NodeId node) const {
   return {segments.begin(), segments.end()};
 }
 
+std::vector<SegmentId> PinTable::filter_own_pins(std::span<const SegmentId> segments) const {
+  const auto bits = locate_bits(get_node_id(port_.get_incarnation()));
+  std::vector<SegmentId> pinned_segments;
+  for (const SegmentId segment : segments) {
+    for (const auto& [plane, mask] : bits) {
+      const PoolOffset offset = get_word_offset(plane, segment);
+      if ((decode_word(offset, port_.load_word(offset)) & mask) == 0) continue;
+      pinned_segments.push_back(segment);
+      break;
+    }
+  }
+  return pinned_segments;
+}
+
 void PinTable::change_pins(std::span<const SegmentId> segments, bool is_set) const {
   for (const auto& [plane, mask] : locate_bits(get_node_id(port_.get_incarnation()))) {
     std::vector<WordOperation> operations;

@@ -44,6 +44,9 @@ class PinTable {
 
   [[nodiscard]] bool is_pinned(SegmentId segment) const;
   [[nodiscard]] std::vector<SegmentId> list_pins(NodeId node) const;
+  // Returns those of `segments` that the port's own node has pinned in either replica, even if its
+  // host word is lost.
+  [[nodiscard]] std::vector<SegmentId> filter_own_pins(std::span<const SegmentId> segments) const;
   // These two change the pins of the port's own node, usually in four round trips.
   void add_pins(std::span<const SegmentId> segments) const { change_pins(segments, true); }
   void remove_pins(std::span<const SegmentId> segments) const { change_pins(segments, false); }

@@ -219,8 +219,14 @@ Result<Duration> DaxLayers::release_unused_pins() {
   if (std::erase_if(offsets_by_device_,
                     [&](const auto& entry) { return !names.contains(entry.first); }) != 0)
     needs_release_ = true;
-  if (!needs_release_) return kReleaseInterval;
   std::vector<std::uint64_t> offsets;
+  if (!needs_release_) {
+    for (const auto& [name, device_offsets] : offsets_by_device_)
+      std::ranges::copy(device_offsets, std::back_inserter(offsets));
+    RACKPOOL_ASSIGN(session, open_session(pool.pool_id));
+    RACKPOOL_TRY(page_cache::repair_pins(session, pool.host_token, offsets));
+    return kReleaseInterval;
+  }
   for (const std::string& name : names) {
     if (!offsets_by_device_.contains(name)) {
       // Its creation may have been interrupted.
