@@ -2,6 +2,7 @@
 
 import hashlib
 import random
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -14,6 +15,7 @@ from image_builder import build_image, build_layer
 from rack_driver import needs_root, wait_until
 from registry_fixtures import Registry
 from registry_fixtures import encode_auth
+from slow_proxy import SlowProxy
 
 pytestmark = needs_root
 
@@ -67,6 +69,27 @@ def test_only_the_start_after_a_pull_uses_that_tenant(cluster, node, earlier_sta
     for _ in range(earlier_start_count):
         containerd.create_container(pod, image_id, SLEEP)
     assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {repository}
+
+
+@pytest.mark.xfail(reason="a cancelled load stores no image record for its tenant",
+                   raises=AssertionError)
+def test_cancelled_load_uses_no_other_tenants_credentials(cluster, node, tmp_path):
+    containerd = node[0]
+    base_image, expected = build_data_image(1, 12_000_000)
+    pull_as(containerd, "alice", cluster.registry.push_image("private", base_image))
+    image = build_image([*base_image.layers, {"public": random.Random(2).randbytes(2_000_000)}])
+    with Registry(tmp_path / "public") as registry, SlowProxy(registry.port, 50_000) as proxy, \
+            ThreadPoolExecutor() as executor:
+        registry.push_image("app", image)
+        pull = executor.submit(containerd.pull_image, f"{proxy.host}/app:latest")
+        wait_until(lambda: proxy.list_request_times(image.layers[-1].digest))
+        # This garbage collection waits for Prepare, so the node cancels the load.
+        containerd.remove_pods()
+        containerd.run_ctr("leases", "create", "--id", "unused")
+        containerd.run_ctr("leases", "delete", "--sync", "unused")
+        proxy.bytes_per_second = 1e9
+        image_id, pod = pull.result(), containerd.run_pod()
+        assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == set()
 
 
 @pytest.mark.xfail(reason="containerd reports no pull that finds its snapshots present",
