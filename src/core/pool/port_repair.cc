@@ -1,5 +1,7 @@
 #include "core/pool/port_repair.h"
 
+#include <map>
+
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "core/fabric/mapped/revocation.h"
@@ -50,8 +52,9 @@ Result<bool> is_lineage_lost(const PoolFile& file, const Layout& layout) {
   // A pool that was converted from format 2 can have thread tables and no lineage.
   for (std::uint32_t id = 0; id < layout.geometry.port_count && !is_used; ++id) {
     RACKPOOL_ASSIGN(attach_count, read_attach_count(file, NodeId{id}));
+    if (attach_count == 0) continue;
     RACKPOOL_ASSIGN(word, read_word(file, Geometry::get_port_offset(NodeId{id})));
-    is_used = attach_count != 0 && word == 0;
+    is_used = word == 0;
   }
   RACKPOOL_ASSIGN(lineage, read_word(file, PoolProgress::get_offset(layout.geometry)));
   return is_used && lineage == 0;
@@ -61,9 +64,14 @@ Result<bool> is_lineage_lost(const PoolFile& file, const Layout& layout) {
 
 WordExecutor make_file_executor(const PoolFile& file, Status& status) {
   return [&file, &status](std::span<WordOperation> loads) {
+    constexpr std::uint64_t kWordsPerPage = 512;
+    std::map<std::uint64_t, std::array<std::uint64_t, kWordsPerPage>> pages;
     for (WordOperation& load : loads) {
-      if (status) status = file.read_words(load.offset, {&load.result, 1});
-      if (!status) load.result = kAllOnes;
+      const std::uint64_t word_index = to_integer(load.offset) / kWordBytes;
+      const auto [page, is_new] = pages.try_emplace(word_index / kWordsPerPage);
+      if (status && is_new)
+        status = file.read_words(PoolOffset{page->first * sizeof page->second}, page->second);
+      load.result = status ? page->second[word_index % kWordsPerPage] : kAllOnes;
     }
   };
 }

@@ -27,7 +27,7 @@ namespace rackpool {
 [[nodiscard]] Status repair_lineage(const PoolFile& file);
 
 // Returns an executor of loads from `file`. After a read error it sets `status`, and loads
-// all-ones.
+// all-ones. Each call reads a page once, at the first load from it.
 [[nodiscard]] WordExecutor make_file_executor(const PoolFile& file, Status& status);
 
 }  // namespace rackpool
