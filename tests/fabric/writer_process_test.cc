@@ -7,7 +7,9 @@
 #include <list>
 #include <random>
 
+#include "core/base/priority_inheriting_mutex.h"
 #include "core/base/waiting.h"
+#include "core/fabric/mapped/core_affinity_scope.h"
 #include "core/fabric/mapped/writer_protocol.h"
 #include "core/fabric/sanitizers.h"
 #include "fabric/child_process.h"
@@ -241,6 +243,54 @@ TEST_F(WriterProcessTest, NeedsAFileSizeLimitOf32KiB) {
     return !link && link.error().message.starts_with("RLIMIT_FSIZE") ? 0 : 1;
   });
   EXPECT_EQ(application.wait_for_exit(), 0);
+}
+
+// Returns the `processor` field of the process's main thread.
+int read_last_core_index(pid_t process_id) {
+  std::ifstream stat(concatenate("/proc/", process_id, "/stat"));
+  return std::stoi(*std::next(std::istream_iterator<std::string>(stat), 38));
+}
+
+cpu_set_t get_affinity(pid_t thread_id) {
+  cpu_set_t cores{};
+  EXPECT_EQ(sched_getaffinity(thread_id, sizeof cores, &cores), 0);
+  return cores;
+}
+
+TEST_F(WriterProcessTest, RenewalOfALargePoolRunsOnTheLeaseThreadsCore) {
+  Geometry geometry = geometry_;
+  geometry.port_count = 1000;
+  const TemporaryPool pool(geometry);
+  const auto fabric = pool.open_pool(WriteMode::writer_process).value();
+  const TestPort port(*fabric, runtime_, 0);
+  const pid_t writer_id = read_writer_process_id(pool.get_path(), 0);
+  const cpu_set_t expected_cores = get_affinity(0);
+  int request_count = 0;
+  int same_core_count = 0;
+  runtime_
+      .start_thread("lease", ThreadPriority::lease,
+                    [&] {
+                      if (!has_real_time_priority() || sched_getscheduler(writer_id) != SCHED_RR)
+                        return;
+                      for (int core_index = 0; request_count < 20;
+                           core_index = (core_index + 1) % CPU_SETSIZE) {
+                        if (!CPU_ISSET(core_index, &expected_cores)) continue;
+                        const writer::CoreAffinityScope scope(0, core_index);
+                        std::this_thread::sleep_for(5ms);
+                        EXPECT_EQ(port.fetch_add(geometry.get_control_offset(), 1),
+                                  request_count++);
+                        same_core_count += read_last_core_index(writer_id) == core_index ? 1 : 0;
+                      }
+                      port.fetch_add(geometry.get_control_offset(), 1);
+                      for (const pid_t thread_id : {0, writer_id}) {
+                        const cpu_set_t cores = get_affinity(thread_id);
+                        EXPECT_TRUE(CPU_EQUAL(&cores, &expected_cores));
+                      }
+                    })
+      .reset();
+  if (request_count == 0) GTEST_SKIP() << "real-time priority needs CAP_SYS_NICE";
+  // A writer that blocks in a page fault can resume on another core.
+  EXPECT_GE(same_core_count, 15);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
+#include "core/fabric/mapped/core_affinity_scope.h"
 #include "core/fabric/mapped/writer_launcher.h"
 
 namespace rackpool {
@@ -22,6 +23,9 @@ constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 10'000'000};
 constexpr Duration kDetachedTimeout = 200ms;
 // A killed process may be blocked in a page fault, but executes no further instruction.
 constexpr Duration kExitTimeout = 2s;
+// A smaller pool never restricts its lease threads to one core, where a thread of a higher priority
+// could delay a renewal that it preempts.
+constexpr std::uint64_t kMinCoreSharingPortCount = 128;
 
 // The data slot that the calling thread tries first, in any channel.
 constinit thread_local std::size_t preferred_slot_index = 0;
@@ -264,7 +268,8 @@ class WriterProcess final : public PoolWriter {
     slot.command_count = commands.size();
     slot.checksum = checksum;
     slot.state.store(request_state);
-    if (queue.is_writer_sleeping.load() != 0) wake_writer(queue);
+    if (queue.is_writer_sleeping.load() != 0)
+      should_share_core(index) ? wake_writer_on_current_core(queue) : wake_writer(queue);
 
     const auto has_response = [&] { return slot.state.load() != request_state; };
     const auto sleep_until_response = [&] { wait_for_response(index, request_state); };
@@ -279,6 +284,23 @@ class WriterProcess final : public PoolWriter {
   static void wake_writer(Queue& queue) {
     queue.is_writer_sleeping.store(0);
     wake_waiter(queue.is_writer_sleeping);
+  }
+
+  // Linux wakes a real-time thread on another core, and then rebalances the cores. For the renewals
+  // of 1,000 nodes, those interrupts can saturate a virtual machine. Only the holder of slot 0
+  // changes the writer's affinity, so that it also restores the original one.
+  [[nodiscard]] bool should_share_core(SlotIndex index) const {
+    return index.queue == kLeaseQueue && index.slot == 0 &&
+           device_.get_geometry().port_count >= kMinCoreSharingPortCount && is_lease_thread() &&
+           has_real_time_priority();
+  }
+
+  // The writer has the higher priority, so it responds or blocks before the scopes end.
+  void wake_writer_on_current_core(Queue& queue) {
+    const int core_index = sched_getcpu();
+    const CoreAffinityScope caller_scope(0, core_index);
+    const CoreAffinityScope writer_scope(process_.get_thread_id(kLeaseQueue), core_index);
+    wake_writer(queue);
   }
 
   // Returns when the slot's state has changed, or when no response can be expected. The durations
