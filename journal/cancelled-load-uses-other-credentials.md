@@ -1,14 +1,20 @@
-# A cancelled load leaves an image on another tenant's credentials
+# A cancelled load left an image on another tenant's credentials
 
-**Found by** the test of the tools' fixes, a model-run test. It is open.
+**Found by** the test of the tools' fixes, a model-run test.
 
-**How it showed.** A pod ended while a public image was pulled without the proxy. That image shared its base layers with a tenant's. After
-their eviction and the tenant's revocation, its container got `EIO`. So did a pod for which containerd 1.7 had selected another manifest than the proxy.
+**Symptom.** A pod ended while a public image was pulled without the proxy. That image shared its base layers with a tenant's. After
+their eviction and the tenant's revocation, its container got `EIO`.
 
-**Cause.** Since 0d2a548, a load that blocks containerd is cancelled, so it stores no image record, and containerd unpacks the upper layers above the
-other tenant's pool snapshot. The second case is older: the proxy's second pull attaches no tree, so another tenant's pull deletes its record.
+**Cause.** A load that [blocks containerd](slow-pull-blocked-pod-starts.md) is cancelled, so it stored no image record, and containerd
+unpacked the upper layers above the other tenant's pool snapshot.
 
-**Fix.** None yet. 0d2a548 stays, because without it any tenant's slow registry blocks every pod's start. An untried idea is to finish the load
-in the background, and then reassign the pool snapshots.
+**Fix.** The node repeats such a load in the background, and then reassigns that snapshot, as the proxy does. The image's containers
+wait for this in `Mounts`, where containerd holds no snapshot lock. Not cancelling the load was tried first: it blocked containerd's
+garbage collection for the whole download.
 
-**Test.** `test_cancelled_load_uses_no_other_tenants_credentials`, which is expected to fail.
+**Cost.** The upper layers are downloaded twice, and the image's first start waits for the load.
+
+**Tests.** `test_cancelled_load_uses_no_other_tenants_credentials` and `test_start_waits_for_the_background_pull_and_blocks_no_other_pod`.
+
+**What remains.** By the code, the other tenant's chain stays in use if the load fails, if the node restarts during it, or for an image
+volume that is created during it.

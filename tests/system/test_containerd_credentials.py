@@ -71,8 +71,7 @@ def test_only_the_start_after_a_pull_uses_that_tenant(cluster, node, earlier_sta
     assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {repository}
 
 
-@pytest.mark.xfail(reason="a cancelled load stores no image record for its tenant",
-                   raises=AssertionError)
+@pytest.mark.deadline
 def test_cancelled_load_uses_no_other_tenants_credentials(cluster, node, tmp_path):
     containerd = node[0]
     base_image, expected = build_data_image(1, 12_000_000)
@@ -90,6 +89,38 @@ def test_cancelled_load_uses_no_other_tenants_credentials(cluster, node, tmp_pat
         proxy.bytes_per_second = 1e9
         image_id, pod = pull.result(), containerd.run_pod()
         assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == set()
+
+
+def test_start_waits_for_the_background_pull_and_blocks_no_other_pod(cluster, node, tmp_path):
+    containerd, pod = node
+    base_image, expected = build_data_image(1, 12_000_000)
+    alice_id = pull_as(containerd, "alice", cluster.registry.push_image("private", base_image))
+    image = build_image([*base_image.layers, {"first": b""}, {"second": b""}])
+
+    def collect_garbage():
+        containerd.runtime.call_method("RemoveContainer", "Id",
+                                       id=containerd.create_container(pod, alice_id, SLEEP))
+        containerd.run_ctr("leases", "create", "--id", "unused")
+        containerd.run_ctr("leases", "delete", "--sync", "unused")
+
+    with Registry(tmp_path / "public") as registry, SlowProxy(registry.port, 50_000) as proxy, \
+            ThreadPoolExecutor() as executor:
+        registry.push_image("app", image)
+        pull = executor.submit(containerd.pull_image, f"{proxy.host}/app:latest")
+        wait_until(lambda: proxy.list_request_times(base_image.layers[-1].digest))
+        collect_garbage()
+        start = executor.submit(containerd.start_container, pod, pull.result(), SLEEP)
+        with pytest.raises(TimeoutError):
+            start.result(timeout=1)
+        collect_garbage()
+        containerd.start_container(containerd.run_pod("team-alice"), alice_id, SLEEP)
+        assert not start.done()
+        proxy.bytes_per_second = 1e9
+        container_id = start.result()
+        fill_pool(cluster.rack)
+        registry.reset_counters()
+        assert containerd.execute_script(container_id, "sha256sum /data") == expected
+        assert "app" in list_blob_repositories(registry)
 
 
 @pytest.mark.xfail(reason="containerd reports no pull that finds its snapshots present",

@@ -66,19 +66,27 @@ std::shared_ptr<const Pull> ImagePuller::pull_image(
     const std::string& tenant, bool is_for_namespace, const registry::Reference& reference,
     const registry::Credentials& credentials, const grpc::ServerContext& context,
     std::shared_ptr<grpc::Channel> containerd_channel) {
+  return run_pull({tenant, reference, is_for_namespace}, credentials,
+                  {&context, std::move(containerd_channel)});
+}
+
+std::shared_ptr<const Pull> ImagePuller::run_pull(Pull request,
+                                                  const registry::Credentials& credentials,
+                                                  RunningPull running_pull) {
+  const auto pull = std::make_shared<Pull>(std::move(request));
+  const std::string& tenant = pull->tenant;
   std::unique_lock lock(mutex_);
-  const auto entry =
-      running_pulls_.emplace(tenant, RunningPull{context, std::move(containerd_channel)});
+  const auto entry = running_pulls_.emplace(tenant, std::move(running_pull));
   pull_started_.notify_one();
   lock.unlock();
-  const auto pull = std::make_shared<Pull>(Pull{tenant, reference, is_for_namespace});
   pull->image = pull_into_store(*pull, credentials, entry->second.stop_source.get_token());
+  pull->is_cancelled = !pull->image && entry->second.stop_source.stop_requested();
   if (pull->image) pull->capacity_status = check_image_fits(*pull->image, backend_);
   lock.lock();
   running_pulls_.erase(entry);
   finished_pulls_.push_front(pull);
   if (pull->image) unconfirmed_images_.emplace(tenant, pull->image->manifest_digest);
-  if (pull->image && is_for_namespace) {
+  if (pull->image && pull->is_for_namespace) {
     for (const image::ImageLayer& layer : pull->image->layers)
       namespace_manifests_[{layer.chain_id, tenant}] = pull->image->manifest_digest;
   }
@@ -103,7 +111,8 @@ void ImagePuller::stop_cancelled_pulls(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     pull_started_.wait(lock, stop_token, [this] { return !running_pulls_.empty(); });
     for (auto& entry : running_pulls_) {
-      if (entry.second.context.IsCancelled()) entry.second.stop_source.request_stop();
+      if (entry.second.context != nullptr && entry.second.context->IsCancelled())
+        entry.second.stop_source.request_stop();
     }
     lock.unlock();
     std::ignore = catch_exceptions([this] { stop_blocking_pulls(); });
@@ -190,6 +199,53 @@ std::shared_ptr<const Pull> ImagePuller::find_pull(
   return pull == pulls.end() ? nullptr : *pull;
 }
 
+bool ImagePuller::is_node_chain(const OwnedChain& chain) const {
+  return !chain.is_for_namespace && chain.tenant == options_.tenant;
+}
+
+bool ImagePuller::is_forwarded_reference(const registry::Reference& reference) {
+  if (!reference.tag.empty()) return false;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(list_existing_pulls(), [&](const auto& pull) {
+    return pull->is_for_namespace && pull->reference.repository == reference.repository;
+  });
+}
+
+void ImagePuller::start_background_pull(const registry::Reference& reference) {
+  if (is_forwarded_reference(reference)) return;
+  const std::lock_guard lock(mutex_);
+  std::shared_future<void>& pull = background_pulls_[reference.to_string()];
+  if (pull.valid() && pull.wait_for(Duration::zero()) != std::future_status::ready) return;
+  const Status status = catch_exceptions([&] {
+    pull = std::async(std::launch::async, &ImagePuller::run_background_pull, this, reference,
+                      cancellation_thread_.get_stop_token());
+  });
+  if (!status) spdlog::warn("cannot pull {}: {}", reference.to_string(), status.error().describe());
+}
+
+void ImagePuller::run_background_pull(const registry::Reference& reference,
+                                      const std::stop_token& stop_token) {
+  const RunningPull running_pull;
+  const std::stop_callback stop_callback(
+      stop_token, [source = running_pull.stop_source]() mutable { source.request_stop(); });
+  std::vector<OwnedImage> old_images;
+  if (const auto pull = run_pull({options_.tenant, reference}, {}, running_pull); pull->image) {
+    std::vector<OwnedChain> chains;
+    for (const image::ImageLayer& layer : std::views::reverse(pull->image->layers))
+      chains.push_back({pull->tenant, layer.chain_id, pull->image->manifest_digest});
+    const auto result = snapshots_.reassign_pool_snapshots(chains, options_.tenant);
+    if (!result) spdlog::warn("cannot reassign a snapshot: {}", result.error().error_message());
+    if (result) old_images = *result;
+  }
+  release_unused_images(old_images);
+}
+
+std::shared_future<void> ImagePuller::find_background_pull(const registry::Reference& reference) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = background_pulls_.find(reference.to_string());
+  return entry == background_pulls_.end() ? std::shared_future<void>() : entry->second;
+}
+
 Result<bool> ImagePuller::has_inode_collision(const Pull& pull) const {
   if (const auto has_collision = mount::has_colliding_hard_links(*pull.image->tree))
     return *has_collision;
@@ -200,7 +256,7 @@ Result<bool> ImagePuller::has_inode_collision(const Pull& pull) const {
 
 bool ImagePuller::restore_image(const OwnedChain& chain, const registry::Reference& reference,
                                 const grpc::ServerContext& context) {
-  if (chain.is_for_namespace || chain.tenant != options_.tenant ||
+  if (!is_node_chain(chain) ||
       std::ranges::count(backend_.store->list_snapshotter_images(),
                          OwnedImage(chain.tenant, chain.manifest_digest)) != 0) {
     return false;

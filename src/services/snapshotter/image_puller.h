@@ -6,6 +6,7 @@
 #include <grpcpp/server_context.h>
 
 #include <condition_variable>
+#include <future>
 #include <list>
 #include <map>
 #include <memory>
@@ -29,6 +30,8 @@ struct Pull {
   Result<image::Image> image;
   // Fails if the image is verified but the pool cannot hold it.
   Status capacity_status;
+  // Whether `image` failed after a stop request.
+  bool is_cancelled = false;
 
   // Returns the chain `chain_id`, if the pull succeeded and verified it.
   [[nodiscard]] std::optional<OwnedChain> find_chain(const registry::Digest& chain_id) const;
@@ -53,6 +56,14 @@ class ImagePuller {
   [[nodiscard]] std::shared_ptr<const Pull> obtain_pull(
       const registry::Digest& chain_id, const std::optional<registry::Reference>& reference,
       const grpc::ServerContext& context, const std::shared_ptr<grpc::Channel>& containerd_channel);
+  // Whether Options::tenant has `chain` from a pull without a pod.
+  [[nodiscard]] bool is_node_chain(const OwnedChain& chain) const;
+
+  // Repeats a cancelled pull of `obtain_pull` on another thread, and then reassigns the image's
+  // topmost pool snapshot to it. Does nothing if such a pull is running, or the proxy will do both.
+  void start_background_pull(const registry::Reference& reference);
+  // Returns the latest such pull, even if it has finished, or else an invalid future.
+  [[nodiscard]] std::shared_future<void> find_background_pull(const registry::Reference& reference);
 
   // Whether containerd would take different files of a successful pull for hard links of one.
   [[nodiscard]] Result<bool> has_inode_collision(const Pull& pull) const;
@@ -82,7 +93,8 @@ class ImagePuller {
 
  private:
   struct RunningPull {
-    const grpc::ServerContext& context;
+    // Null for a background pull.
+    const grpc::ServerContext* context = nullptr;
     std::shared_ptr<grpc::Channel> containerd_channel;
     std::stop_source stop_source;
     std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
@@ -92,6 +104,11 @@ class ImagePuller {
     std::chrono::steady_clock::time_point expiry_time;
   };
 
+  std::shared_ptr<const Pull> run_pull(Pull request, const registry::Credentials& credentials,
+                                       RunningPull running_pull);
+  void run_background_pull(const registry::Reference& reference, const std::stop_token& stop_token);
+  // Whether `reference` may be of a namespace's pull that the proxy is forwarding by digest.
+  bool is_forwarded_reference(const registry::Reference& reference);
   Result<image::Image> pull_into_store(Pull& pull, const registry::Credentials& credentials,
                                        const std::stop_token& stop_token);
   void stop_cancelled_pulls(const std::stop_token& stop_token);
@@ -115,6 +132,9 @@ class ImagePuller {
   // By tenant.
   std::multimap<std::string, RunningPull> running_pulls_;
   std::condition_variable_any pull_started_;
+  // By reference. The destructor of `cancellation_thread_` stops them, and this member's joins
+  // them.
+  std::map<std::string, std::shared_future<void>> background_pulls_;
   std::jthread cancellation_thread_{std::bind_front(&ImagePuller::stop_cancelled_pulls, this)};
 };
 

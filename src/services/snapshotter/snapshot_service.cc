@@ -15,6 +15,7 @@ constexpr const char* kImageLabel = "containerd.io/snapshot/cri.image-ref";
 constexpr const char* kManifestLabel = "containerd.io/snapshot/cri.manifest-digest";
 
 constexpr int kMaxListBatchSize = 100;
+constexpr std::chrono::milliseconds kCancellationPollInterval{100};
 
 std::string get_label(const auto& request, const char* name) {
   const auto label = request.labels().find(name);
@@ -55,7 +56,7 @@ RpcResult<api::MountList> SnapshotService::create_snapshot(const Context& contex
   auto mounts = snapshots_.create_snapshot(kind, request);
   // containerd mounts an image volume without a Mounts call, but its pod exists already.
   if (mounts && parse_volume_pod_id(request.key()))
-    return get_tenant_mounts(context, request.key());
+    return get_tenant_mounts(context, request.key(), /*may_wait=*/false);
   if (mounts) return mounts;
   const auto ancestor = snapshots_.find_pool_snapshot(request.parent());
   if (!ancestor) return mounts;
@@ -75,6 +76,12 @@ RpcResult<bool> SnapshotService::serve_layer_from_pool(const Context& context,
     return record_fallback(
         request, FallbackReason::no_labels,
         "the pull has no image labels; pull through CRI with disable_snapshot_annotations = false");
+  }
+  if (pull->is_cancelled) {
+    // containerd unpacks the image above this snapshot, whose tenant would refetch its layers.
+    const auto ancestor = snapshots_.find_pool_snapshot(request.parent());
+    if (ancestor && !puller_.is_node_chain(ancestor->second))
+      puller_.start_background_pull(pull->reference);
   }
   if (!pull->image)
     return record_fallback(request, FallbackReason::pull_failed, pull->image.error().describe());
@@ -133,9 +140,33 @@ RpcResult<void> SnapshotService::correct_tenant(const Context& context, const st
   return chain == chains.end() ? RpcResult<void>() : snapshots_.replace_mounted_chain(key, *chain);
 }
 
+RpcResult<void> SnapshotService::apply_background_pull(const Context& context,
+                                                       const std::string& key) {
+  const auto mounted_chain = snapshots_.find_replaceable_chain(key);
+  if (!mounted_chain || puller_.is_node_chain(*mounted_chain)) return {};
+  RACKPOOL_ASSIGN(info, snapshots_.get_info(key));
+  RACKPOOL_ASSIGN(top_layer, snapshots_.get_info(info.parent()));
+  const auto reference = parse_image_labels(top_layer);
+  if (!reference) return {};
+  const std::shared_future<void> pull = puller_.find_background_pull(*reference);
+  if (!pull.valid()) return {};
+  const auto container = find_pod_container(containerd_channel_, context, key);
+  if (!container || (!container->is_sandbox && container->pod_namespace == mounted_chain->tenant))
+    return {};
+  while (pull.wait_for(kCancellationPollInterval) != std::future_status::ready) {
+    if (context.IsCancelled()) return tl::unexpected(grpc::Status::CANCELLED);
+  }
+  const auto ancestor = snapshots_.find_pool_snapshot(key);
+  if (!ancestor || !puller_.is_node_chain(ancestor->second)) return {};
+  return snapshots_.replace_mounted_chain(key, ancestor->second);
+}
+
 RpcResult<api::MountList> SnapshotService::get_tenant_mounts(const Context& context,
-                                                             const std::string& key) {
-  if (const auto result = correct_tenant(context, key); !result) {
+                                                             const std::string& key,
+                                                             bool may_wait) {
+  auto result = correct_tenant(context, key);
+  if (result && may_wait) result = apply_background_pull(context, key);
+  if (!result) {
     spdlog::warn("cannot change the tenant of {}: {}", registry::quote_text(key),
                  result.error().error_message());
   }
@@ -144,7 +175,7 @@ RpcResult<api::MountList> SnapshotService::get_tenant_mounts(const Context& cont
 
 grpc::Status SnapshotService::Mounts(Context* context, const api::KeyRequest* request,
                                      api::MountList* response) {
-  return set_response(get_tenant_mounts(*context, request->key()), response);
+  return set_response(get_tenant_mounts(*context, request->key(), /*may_wait=*/true), response);
 }
 
 grpc::Status SnapshotService::Commit(Context*, const api::CommitRequest* request, api::Empty*) {

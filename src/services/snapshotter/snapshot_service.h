@@ -48,8 +48,13 @@ class SnapshotService final : public api::Snapshots::Service {
   // Prepare can only assume that a snapshot is for the latest pull of its layers. This corrects the
   // snapshot `key` if its container belongs to another.
   RpcResult<void> correct_tenant(const Context& context, const std::string& key);
-  // Returns the mounts of `key` after `correct_tenant`, whose failure it only logs.
-  RpcResult<api::MountList> get_tenant_mounts(const Context& context, const std::string& key);
+  // If the image of the container `key` has a background pull, waits for it, and then replaces
+  // another namespace's chain with that pull's.
+  RpcResult<void> apply_background_pull(const Context& context, const std::string& key);
+  // Returns the mounts of `key` after both corrections, whose failure it only logs. `may_wait` must
+  // be false inside Prepare, where containerd holds its snapshot lock.
+  RpcResult<api::MountList> get_tenant_mounts(const Context& context, const std::string& key,
+                                              bool may_wait);
 
   SnapshotStore& snapshots_;
   ImagePuller& puller_;
