@@ -11,7 +11,7 @@ from containerd_driver import VERSIONS
 from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, SLEEP, USERS, build_data_image, fill_pool, get_fallback_count,
     restart_node_and_reconnect, start_cluster)
-from image_builder import build_image, build_layer
+from image_builder import build_image, build_index, build_layer
 from rack_driver import needs_root, wait_until
 from registry_fixtures import Registry
 from registry_fixtures import encode_auth
@@ -149,6 +149,20 @@ def test_container_keeps_its_tenant_after_another_tenants_pull(cluster, version,
 def list_blob_repositories(registry):
     return {request.path.split("/")[2] for request in registry.list_requests()
             if "/blobs/" in request.path}
+
+
+def test_container_keeps_its_tenant_if_containerd_selects_another_manifest(cluster):
+    cluster.start_rack(nodes=1, pool_size="32MiB")
+    containerd, registry = cluster.start_containerd(0, version="1.7"), cluster.registry
+    pod, (image, expected) = containerd.run_pod("team-alice"), build_data_image(1, 12_000_000)
+    bob_reference = registry.push_image("bob", image)
+    pull_as(containerd, "bob", bob_reference)
+    # containerd 1.7 selects the first entry, and the proxy has loaded the second.
+    image.platform["os.features"] = ["feature"]
+    index = build_index([image, build_image([{"file": b""}])])
+    image_id = pull_as(containerd, "alice", registry.push_image("private", index))
+    pull_as(containerd, "bob", bob_reference)
+    assert "private" in list_refetched_repositories(cluster, containerd, pod, image_id, expected)
 
 
 @pytest.mark.parametrize("pool_state", ["full", "unreachable"])
