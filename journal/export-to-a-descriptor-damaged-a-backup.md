@@ -14,5 +14,5 @@ behind a named descriptor gets mode 0600.
 
 **Test.** `test_export_to_a_descriptor_never_damages_an_earlier_export`.
 
-**Cost.** `export -` no longer overwrites a file in place. If standard error is the same file, only the exit code reports the refusal. An
-error before the command has joined the rack is still printed into that file.
+**Cost.** `export -` no longer overwrites a file in place. If standard error is the same file, only the exit code reports the refusal. For
+earlier errors, see [early-export-error-damaged-a-backup.md](early-export-error-damaged-a-backup.md).

@@ -228,3 +228,39 @@ def test_export_to_a_descriptor_never_damages_an_earlier_export(rack, tmp_path):
         assert run_export(mode, "--all-tenants", "/dev/stdout") == 0
         assert backup.read_bytes() == rack.run_command("export", "--all-tenants", "-").stdout
         assert backup.stat().st_mode & 0o777 == 0o600
+
+
+def assert_early_errors_keep_backup(rack, backup_path, mode, prefix=()):
+    rack.put_value("key", b"saved")
+    export = rack.run_command("export", "-").stdout
+    backup_path.write_bytes(export)
+    expected_contents = backup_path.read_bytes()
+    rack.run_command("down")
+    for arguments in (["-"], ["/dev/stdout"], ["--unknown", "-"], ["--tenant=", "-"],
+                      ["--tenant=acme", "--all-tenants", "-"]):
+        with backup_path.open(mode) as output:
+            assert subprocess.call([*prefix, *rack.build_command("export", *arguments)],
+                                   stdout=output, stderr=output) > EXIT_OTHER, arguments
+        assert backup_path.read_bytes() == expected_contents, arguments
+
+
+@pytest.mark.parametrize("mode", ["r+b", "ab"])
+def test_early_export_error_keeps_a_backup_file(rack, tmp_path, mode):
+    assert_early_errors_keep_backup(rack, tmp_path / "backup", mode)
+    log_path = tmp_path / "log"
+    log_path.write_text("an earlier message\n")
+    with log_path.open(mode) as log:
+        subprocess.call(rack.build_command("export", tmp_path / "backup"), stdout=log, stderr=log)
+    assert "rackpool: " in log_path.read_text()
+
+
+@needs_root
+def test_early_export_error_keeps_a_backup_device(rack, block_device):
+    assert_early_errors_keep_backup(rack, block_device, "r+b")
+
+
+@needs_root
+def test_early_export_error_keeps_an_unreadable_backup(rack, tmp_path):
+    (tmp_path / "backup").touch(mode=0o200)
+    assert_early_errors_keep_backup(rack, tmp_path / "backup", "r+b",
+                                    ["setpriv", "--bounding-set=-dac_override,-dac_read_search"])

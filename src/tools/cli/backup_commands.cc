@@ -215,6 +215,15 @@ class BackupCommand : public Command {
 };
 
 class ExportCommand : public BackupCommand {
+  [[nodiscard]] bool should_discard_messages() const override {
+    const std::string path = concatenate("/proc/self/fd/", STDERR_FILENO);
+    std::error_code ignored;
+    if (!fs::is_regular_file(path, ignored) && !fs::is_block_file(path, ignored)) return false;
+    // A backup that a more privileged parent opened may be unreadable.
+    return ::access(path.c_str(), R_OK) == 0 ? read_earlier_tenant(path).has_value()
+                                             : find_overwrite_offset(STDERR_FILENO).has_value();
+  }
+
   Status transfer_values(Node& node, const GlobalOptions& options) override {
     const std::string tenant = has_all_tenants_ ? "" : options.tenant;
     const bool is_regular = path_ != "-" && fs::is_regular_file(path_);

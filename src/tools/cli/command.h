@@ -35,6 +35,8 @@ class Command {
  public:
   virtual ~Command() = default;
 
+  // Whether a message on standard error could damage a file. Called before the parsing.
+  [[nodiscard]] virtual bool should_discard_messages() const { return false; }
   virtual void add_options(CLI::App& /*parser*/) {}
   // Whether the arguments after `--` are a command line to run, and not positional arguments.
   [[nodiscard]] virtual bool accepts_trailing_arguments() const { return false; }

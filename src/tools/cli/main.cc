@@ -123,6 +123,12 @@ NodeId get_default_node(const daemon::RackLayout& rack) {
 // `program_arguments` is the program's name and its arguments, and a null pointer follows it.
 Result<int> run_command_line(std::span<char*> program_arguments) {
   std::vector<std::string> arguments(program_arguments.begin() + 1, program_arguments.end());
+  // Every argument counts, because a usage error can hide which one is the subcommand.
+  for (const CommandEntry& entry : get_command_entries()) {
+    if (entry.command && std::ranges::count(arguments, entry.name) != 0 &&
+        entry.command->should_discard_messages())
+      std::cerr.setstate(std::ios::failbit);
+  }
   RACKPOOL_TRY(check_no_empty_option_value(arguments));
   GlobalOptions options;
   CLI::App parser("One page cache and one index for a rack, in a non-coherent memory pool.",
