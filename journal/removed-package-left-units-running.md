@@ -11,7 +11,7 @@
 **Test.** `test_debian_package_runs_a_container` runs the packaged script with a stub for `systemctl`.
 
 The package also ran once under systemd 252, as process 1 of private namespaces. A reinstallation kept the rack's processes, and a removal stopped
-`rackpool.service` with a running container, or the pool's and the node's units. Values survived a removal and a new installation. After a removal
-under `rackpool-node.service`, the mount keeper and its mounts remain, as after any stop of that unit.
+`rackpool.service` with a running container, or the pool's and the node's units. Values survived a removal and a new installation. For the mount keeper, see
+[removed-package-left-the-keeper.md](removed-package-left-the-keeper.md).
 
 **Cost.** A removal waits for the units to stop.
