@@ -8,7 +8,7 @@
 mounted, at every unmount, and after a lost mount.
 
 **Fix.** Every mount on the host gets its name by a rename after it is mounted, and is renamed again before it is unmounted.
-If that second rename fails, the unmount proceeds. No empty mount point is copied from the layer namespace.
+No empty mount point is copied from the layer namespace.
 The renames before an expiry and a replacement are precautions: no failure was observed there.
 
 **Test.** `test_layer_name_never_shows_an_empty_mount_point`.

@@ -27,8 +27,9 @@ namespace fs = std::filesystem;
 Status unmount_paths(const FileDescriptor& layer_namespace, const fs::path& directory,
                      std::span<const std::string> relative_paths) {
   const FileDescriptor images(::open((directory / kImagesName).c_str(), O_PATH));
-  RACKPOOL_TRY(remove_mount_points(directory,
-                                   rename_host_mounts(directory, relative_paths, layer_namespace)));
+  Status host_status =
+      remove_host_mount_points(directory, {relative_paths.begin(), relative_paths.end()},
+                               layer_namespace, remove_mount_points);
   RACKPOOL_TRY(enter_namespace(layer_namespace));
   Status status = remove_mount_points("/", relative_paths);
   // Before Linux 7.3, the kernel caches a layer's metadata with its image.
@@ -40,7 +41,7 @@ Status unmount_paths(const FileDescriptor& layer_namespace, const fs::path& dire
       ::posix_fadvise(image.get(), 0, 0, POSIX_FADV_DONTNEED);
     }
   }
-  return status;
+  return status ? host_status : status;
 }
 
 Status run_helper_mode(std::string_view mode, const fs::path& directory,

@@ -604,8 +604,21 @@ class MountServer::State {
     // A path that both namespaces have is kept once.
     std::erase_if(paths,
                   [&](const fs::path& path) { return !used_names.insert(path.filename()).second; });
+    if (paths.empty()) return {};
     // These layers are not served, so none has a pending read.
-    return paths.empty() ? Status{} : helper_.run_mode(kUnmountArgument, std::move(paths));
+    Status status = helper_.run_mode(kUnmountArgument, paths);
+    if (status) return {};
+    // On the host, a later attach replaces any remaining mount unless it is id-mapped.
+    for (const fs::path path : paths) {
+      if (path.filename().native().starts_with(kMappedLayerPrefix) &&
+          is_mount_root(options_.directory / path))
+        return status;
+    }
+    RACKPOOL_TRY(run_in_namespace(get_layer_namespace(), [&] {
+      return std::ranges::any_of(paths, is_mount_root) ? status : Status{};
+    }));
+    spdlog::warn("unused mounts remain until the next start: {}", status.error().describe());
+    return {};
   }
 
   // Holds `mutex_` for one tree at a time, so that no start waits for all of them.

@@ -204,11 +204,12 @@ Status remove_mount(const fs::path& directory) {
   ::unlink((directory / kLoopMarkerName).c_str());
   // Version 0.1.0 had its FUSE mount here.
   ::umount2((directory / kRootsName).c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW);
-  if (const std::vector<std::string> paths = list_mount_points(directory); !paths.empty()) {
-    if (const auto namespaces = create_mount_namespaces(directory))
-      rename_host_mounts(directory, paths, namespaces->empty);
+  if (std::vector<std::string> paths = list_mount_points(directory); !paths.empty()) {
+    // Only a mounted path needs the namespace.
+    const auto namespaces = create_mount_namespaces(directory).value_or(MountNamespaces{});
+    RACKPOOL_TRY(remove_host_mount_points(directory, std::move(paths), namespaces.empty,
+                                          detach_mount_points));
   }
-  RACKPOOL_TRY(remove_all_mount_points(directory));
   return mount ? empty_layer_namespace(mount->namespaces.layers) : Status{};
 }
 

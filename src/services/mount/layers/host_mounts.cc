@@ -111,11 +111,11 @@ bool HostLayers::remove_expired_layer(const FileDescriptor& empty_namespace) {
   if (std::chrono::steady_clock::now() < oldest->second + kOverlayTimeout) return false;
   const FileDescriptor directory(::open(layers_directory_.c_str(), O_PATH | O_CLOEXEC));
   const Status status = run_in_namespace(empty_namespace, [&]() -> Status {
-    // As in rename_host_mounts. ENOENT: an earlier attempt may have renamed it.
-    std::string name = oldest->first + kOldMountSuffix;
+    // As in remove_host_mount_points. ENOENT: an earlier attempt may have renamed it.
+    const std::string name = oldest->first + kOldMountSuffix;
     if (::renameat(directory.get(), oldest->first.c_str(), directory.get(), name.c_str()) != 0 &&
         errno != ENOENT) {
-      name = oldest->first;
+      return make_system_error(concatenate("rename ", layers_directory_ / oldest->first));
     }
     if (::unlinkat(directory.get(), name.c_str(), AT_REMOVEDIR) == 0 || errno == ENOENT) return {};
     return make_system_error(concatenate("remove ", layers_directory_ / oldest->first));

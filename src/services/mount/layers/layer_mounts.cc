@@ -113,6 +113,22 @@ Status attach_and_rename_mounts(const MountClones& clones, const fs::path& direc
   });
 }
 
+// Gives the mount point `path` in `directory` a name that no container uses, and updates `path`.
+// On a full disk, only one of the subdirectories may have space for the new entry.
+Status rename_mount_point(const FileDescriptor& directory, std::string& path) {
+  const fs::path name = fs::path(path).filename().concat(kOldMountSuffix);
+  for (const char* parent : {kLayersName, kRootsName}) {
+    const fs::path target = parent / name;
+    // ENOENT: another process has renamed it.
+    if (::renameat(directory.get(), path.c_str(), directory.get(), target.c_str()) == 0 ||
+        errno == ENOENT) {
+      path = target;
+      return {};
+    }
+  }
+  return make_system_error(concatenate("rename the mount point ", path, " before its unmount"));
+}
+
 }  // namespace
 
 Result<FileDescriptor> lock_tree(const TreeLayout& tree) {
@@ -196,25 +212,31 @@ Status attach_named_mounts(MountClones clones_by_name, const fs::path& directory
   return status;
 }
 
-std::vector<std::string> rename_host_mounts(const fs::path& directory,
-                                            std::span<const std::string> relative_paths,
-                                            const FileDescriptor& other_namespace) {
-  std::vector<std::string> paths(relative_paths.begin(), relative_paths.end());
-  std::vector<std::string*> mounted_paths;
-  for (std::string& path : paths) {
-    if (is_mount_root(directory / path)) mounted_paths.push_back(&path);
-  }
-  if (mounted_paths.empty()) return paths;
+Status remove_host_mount_points(const fs::path& directory, std::vector<std::string> relative_paths,
+                                const FileDescriptor& other_namespace,
+                                decltype(remove_mount_points)& remove_paths) {
   const FileDescriptor parent(::open(directory.c_str(), O_PATH | O_CLOEXEC));
-  std::ignore = run_in_namespace(other_namespace, [&] {
-    for (std::string* path : mounted_paths) {
-      const std::string target = *path + kOldMountSuffix;
-      if (::renameat(parent.get(), path->c_str(), parent.get(), target.c_str()) == 0)
-        *path = target;
+  // Each pass frees directory entries for the renames of the next.
+  while (!relative_paths.empty()) {
+    std::vector<std::string> named_paths;
+    std::vector<std::string> removable_paths;
+    for (std::string& path : std::exchange(relative_paths, {})) {
+      const bool needs_rename = !fs::path(path).has_extension() && is_mount_root(directory / path);
+      (needs_rename ? named_paths : removable_paths).push_back(std::move(path));
     }
-    return Status{};
-  });
-  return paths;
+    Status rename_status;
+    const auto rename_paths = [&] {
+      for (std::string& path : named_paths) {
+        rename_status = rename_mount_point(parent, path);
+        (rename_status ? removable_paths : relative_paths).push_back(std::move(path));
+      }
+      return Status{};
+    };
+    if (!named_paths.empty()) RACKPOOL_TRY(run_in_namespace(other_namespace, rename_paths));
+    if (removable_paths.empty()) return rename_status;
+    RACKPOOL_TRY(remove_paths(directory, removable_paths));
+  }
+  return {};
 }
 
 Status remove_mount_points(const fs::path& directory, std::span<const std::string> relative_paths) {
@@ -225,8 +247,7 @@ Status remove_mount_points(const fs::path& directory, std::span<const std::strin
 
 // Dropping the last reference to a DAX mount waits uninterruptibly for any page that a container's
 // pipe references. So a child holds those references, and this process only detaches the mounts.
-Status remove_all_mount_points(const fs::path& directory) {
-  const std::vector<std::string> paths = list_mount_points(directory);
+Status detach_mount_points(const fs::path& directory, std::span<const std::string> paths) {
   const auto dax_devices = DeviceMapper::open_all().and_then(&DeviceMapper::list_devices);
   if (!dax_devices || dax_devices->empty()) return remove_mount_points(directory, paths);
   std::array<int, 2> pipe_ends{};
@@ -251,7 +272,8 @@ Status remove_all_mount_points(const fs::path& directory) {
 
 Status empty_layer_namespace(const FileDescriptor& layer_namespace) {
   if (!layer_namespace) return {};
-  return run_in_namespace(layer_namespace, [] { return remove_all_mount_points("/"); });
+  return run_in_namespace(layer_namespace,
+                          [] { return detach_mount_points("/", list_mount_points("/")); });
 }
 
 }  // namespace rackpool::mount

@@ -49,20 +49,23 @@ inline constexpr const char* kOldMountSuffix = ".old";
 [[nodiscard]] Status attach_named_mounts(MountClones clones_by_name,
                                          const std::filesystem::path& directory,
                                          const FileDescriptor& other_namespace);
-// Call it before an unmount.
-// Returns the new value of each of `relative_paths`. One that cannot be renamed is unchanged.
-std::vector<std::string> rename_host_mounts(const std::filesystem::path& directory,
-                                            std::span<const std::string> relative_paths,
-                                            const FileDescriptor& other_namespace);
 
 // Unmounts and removes each of `relative_paths` that exists in `directory`. Open files stay usable.
 [[nodiscard]] Status remove_mount_points(const std::filesystem::path& directory,
                                          std::span<const std::string> relative_paths);
 
-// Does that for all layers and roots. No container can make it wait indefinitely.
-[[nodiscard]] Status remove_all_mount_points(const std::filesystem::path& directory);
+// The same, but no container can make it wait indefinitely.
+[[nodiscard]] Status detach_mount_points(const std::filesystem::path& directory,
+                                         std::span<const std::string> paths);
 
-// The same in `layer_namespace`, if that is open.
+// Renames the mounts among `relative_paths`, and calls `remove_paths`, which is one of the two
+// functions above. If a mount point cannot be renamed, it stays mounted and the call fails.
+[[nodiscard]] Status remove_host_mount_points(const std::filesystem::path& directory,
+                                              std::vector<std::string> relative_paths,
+                                              const FileDescriptor& other_namespace,
+                                              decltype(remove_mount_points)& remove_paths);
+
+// Detaches all layers and roots in `layer_namespace`, if that is open.
 [[nodiscard]] Status empty_layer_namespace(const FileDescriptor& layer_namespace);
 
 }  // namespace rackpool::mount
