@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 
+#include "core/heap/block.h"
 #include "core/heap/segment_state.h"
 #include "core/index/object_reader.h"
 #include "core/index/transaction_table.h"
@@ -179,14 +180,18 @@ void ChecksumUpdater::execute_updates() {
 
 bool has_invalid_reference(Port& port, const Layout& layout, PoolOffset offset, Slot slot) {
   PrefixBuffer buffer;
+  const Bytes prefix = load_any_prefix(port, layout, slot, buffer);
   const std::optional<IdentifiedObject> object =
-      identify_object(layout, to_reference(slot), load_any_prefix(port, layout, slot, buffer));
-  if (object && object->probe.buckets.contains(offset)) {
-    if (!slot.is_tentative()) return is_duplicate_slot(port, layout, object->probe, offset, slot);
-    if (!was_closed_after(port, layout, slot.get_offset())) return false;
-  }
+      identify_object(layout, to_reference(slot), prefix);
+  const bool is_in_bucket = object && object->probe.buckets.contains(offset);
+  if (!slot.is_tentative())
+    return !is_in_bucket || is_duplicate_slot(port, layout, object->probe, offset, slot);
+  // A native node that is detached during an insert still discards its object, but leaves its slot.
+  const bool is_discarded = parse_filler_size(slot.get_offset(), prefix.data()) != 0;
+  if ((is_in_bucket || is_discarded) && !was_closed_after(port, layout, slot.get_offset()))
+    return false;
   // No read section protects the block of a tentative slot that has been cleared.
-  return !slot.is_tentative() || port.load_word(offset) == slot.get_word();
+  return port.load_word(offset) == slot.get_word();
 }
 
 bool is_stray_tentative_slot(Port& port, const Layout& layout, PoolOffset offset, Slot slot) {
