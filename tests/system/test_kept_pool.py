@@ -1,13 +1,18 @@
 """`down --keep-pool` moves a non-root user's pool to the disk, and the next start moves it back."""
 
+import os
 import subprocess
 import zlib
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 import test_missing_pool
-from rack_driver import IS_SANITIZED, RACKPOOL, needs_root, wait_until
+from rack_driver import EXIT_OTHER, IS_SANITIZED, RACKPOOL, Rack, needs_root, wait_until
+from stored_files import Machine
+from test_disk_failures import VALUES, ThinDisk, drop_cached_pages, lock_cached_pages, run_shell
+from test_full_file_system import limit_free_space
 from test_missing_pool import remove_shared_memory
 
 pytestmark = needs_root
@@ -32,6 +37,11 @@ def assert_restarts_in_memory(rack, machine, **options):
     assert [path.name for path in list_memory_pools(machine)] == [
         (rack.directory / "pool").readlink().name]
     assert not (rack.directory / "nodes/pool.kept").exists()
+
+
+def run_as_root(rack, machine, *arguments):
+    return subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}", RACKPOOL,
+                           "--rack", rack.directory, *arguments], capture_output=True, text=True)
 
 
 def make_injecting_command(rack, machine, name, injection, *arguments):
@@ -84,6 +94,68 @@ def test_root_moves_the_pool_as_its_owner(unprivileged_rack):
                     rack.directory, "down", "--keep-pool", "--reap-timeout=0"], check=True)
     remove_shared_memory(machine)
     assert_restarts_in_memory(rack, machine)
+
+
+@pytest.mark.parametrize("transport, command", [
+    ("file", "down"), ("tcp", "down"), ("native", "down"), ("file", "leave")])
+def test_root_synchronises_the_pool_file_of_a_users_crashed_rack(unprivileged_rack, tmp_path,
+                                                                 transport, command):
+    rack, machine = unprivileged_rack
+    options = {"transport": transport, "pool_file": rack.directory.with_name("pool.bin")}
+    save_value(rack, **options)
+    rack.run_command("fault", "kill", "--node=0" if transport == "file" else "--pool")
+    flags = ["--keep-pool", "--reap-timeout=0"] if command == "down" else []
+    run_as_root(rack, machine, command, *flags).check_returncode()
+    rebooted_machine = Machine(tmp_path / "rebooted",
+                               program=rack.directory.with_name("run-unprivileged"))
+    rebooted_rack = Rack(rack.directory.with_name("rebooted"), rebooted_machine.program)
+    try:
+        assert rebooted_rack.start_nodes(**options).get_value("key") == b"saved"
+    finally:
+        rebooted_rack.run_command("down", reap_timeout=0)
+        rebooted_machine.close()
+
+
+def test_root_reports_and_repeats_the_failed_writes_of_a_users_pool_file(unprivileged_rack):
+    rack, _ = unprivileged_rack
+    pool_file = rack.directory.with_name("disk") / "pool"
+    with ExitStack() as cleanup:
+        disk = ThinDisk(rack.directory.parent)
+        cleanup.callback(run_shell, f"umount --lazy {disk.mount_point} {disk.store}")
+        disk.mount_point.chmod(0o777)
+        # The fixture's mount namespace does not contain the disk.
+        machine = Machine(rack.directory.with_name("machine"),
+                          program=rack.directory.with_name("run-unprivileged"))
+        cleanup.callback(machine.close)
+        rack = Rack(rack.directory, machine.program)
+        cleanup.callback(rack.run_command, "down", check=False, reap_timeout=0)
+        with limit_free_space(disk.mount_point):
+            rack.start_nodes(1, "32MiB", None, pool_file=pool_file)
+        with lock_cached_pages(pool_file):
+            with disk.fail_writes():
+                for key, value in VALUES.items():
+                    rack.put_value(key, value)
+            result = run_as_root(rack, machine, "down", "--keep-pool", "--reap-timeout=0")
+            assert result.returncode == EXIT_OTHER and "failed writes" in result.stderr
+            run_as_root(rack, machine, "restore", pool_file).check_returncode()
+        drop_cached_pages(pool_file)
+        rack.start_nodes(pool_file=pool_file)
+        assert all(rack.get_value(key) == value for key, value in VALUES.items())
+
+
+def test_root_synchronises_a_users_pool_file_that_root_served(create_rack, tmp_path):
+    rack, pool_file = create_rack(), tmp_path / "pool"
+    save_value(rack, transport="tcp", pool_file=pool_file)
+    os.chown(pool_file, 65534, 65534)
+    rack.run_command("fault", "kill", "--pool")
+    for _ in range(2):
+        keep_pool(rack)
+    os.chown(pool_file, 0, 0)
+    rebooted_machine = Machine(tmp_path / "rebooted")
+    try:
+        assert Rack(rack.directory, rebooted_machine.program).run_command("list").stdout == b"key\n"
+    finally:
+        rebooted_machine.close()
 
 
 def test_failed_start_leaves_the_pool_on_the_disk(unprivileged_rack):

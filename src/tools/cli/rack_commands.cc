@@ -4,7 +4,6 @@
 
 #include "core/base/units.h"
 #include "core/fabric/tcp/credentials.h"
-#include "core/pool/stored_pool.h"
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"
 #include "tools/cli/settings_options.h"
@@ -115,7 +114,7 @@ class LeaveCommand : public Command {
     RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
     RACKPOOL_TRY(rack::stop_node(rack, options.node_id));
     // The file's last node may have failed to write it, or have been killed during that.
-    RACKPOOL_TRY(synchronise_unused_pool(rack.directory / "pool"));
+    RACKPOOL_TRY(rack::synchronise_rack_pool(rack));
     return 0;
   }
 };

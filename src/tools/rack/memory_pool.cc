@@ -166,20 +166,6 @@ bool can_move_pool(const fs::path& rack_directory) {
          (status.st_uid == ::geteuid() || ::geteuid() == 0);
 }
 
-// The copy of a pool and its witnesses must belong to the pool's owner, also under `sudo`.
-Status run_as_pool_owner(const fs::path& rack_directory, const std::function<Status()>& function) {
-  if (::geteuid() != 0) return function();
-  struct stat file_status = {};
-  const gid_t group_id = ::getegid();
-  const bool is_owner = ::stat((rack_directory / "pool").c_str(), &file_status) == 0 &&
-                        ::setegid(file_status.st_gid) == 0 && ::seteuid(file_status.st_uid) == 0;
-  Status status = is_owner ? catch_exceptions(function)
-                           : make_system_error("cannot switch to the user id of the pool's owner");
-  if (::seteuid(0) != 0 || ::setegid(group_id) != 0)
-    return make_system_error("cannot restore the effective user and group ids");
-  return status;
-}
-
 // `target` is the next target of the link `pool`. Either that or the current one is `memory_path`.
 Status move_pool(const fs::path& rack_directory, const fs::path& target,
                  const fs::path& memory_path) {
@@ -237,11 +223,24 @@ bool is_pool_moved_to_disk(const fs::path& rack_directory) {
   return read_pool_link(rack_directory) == kDiskFileName;
 }
 
+Status run_as_file_owner(const fs::path& path, const std::function<Status()>& function) {
+  if (::geteuid() != 0) return function();
+  struct stat file_status = {};
+  const gid_t group_id = ::getegid();
+  const bool is_owner = ::stat(path.c_str(), &file_status) == 0 &&
+                        ::setegid(file_status.st_gid) == 0 && ::seteuid(file_status.st_uid) == 0;
+  Status status = is_owner ? catch_exceptions(function)
+                           : make_system_error("cannot switch to the user id of the pool's owner");
+  if (::seteuid(0) != 0 || ::setegid(group_id) != 0)
+    return make_system_error("cannot restore the effective user and group ids");
+  return status;
+}
+
 Status move_pool_to_disk(const fs::path& rack_directory) {
   remove_unpublished_copies(rack_directory);
   const fs::path path = read_pool_link(rack_directory);
   if (!is_shared_memory_path(path) || !can_move_pool(rack_directory)) return {};
-  return run_as_pool_owner(rack_directory,
+  return run_as_file_owner(rack_directory / "pool",
                            [&] { return move_pool(rack_directory, kDiskFileName, path); });
 }
 
@@ -250,8 +249,8 @@ Status move_pool_to_memory(const fs::path& rack_directory) {
   if (!is_pool_moved_to_disk(rack_directory) || !can_move_pool(rack_directory)) return {};
   const fs::path path = make_shared_memory_path();
   RACKPOOL_TRY(check_free_memory(path, fs::file_size(rack_directory / kDiskFileName)));
-  RACKPOOL_TRY(
-      run_as_pool_owner(rack_directory, [&] { return move_pool(rack_directory, path, path); }));
+  RACKPOOL_TRY(run_as_file_owner(rack_directory / "pool",
+                                 [&] { return move_pool(rack_directory, path, path); }));
   return populate_pool(path);
 }
 

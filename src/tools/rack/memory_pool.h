@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "rackpool/pool.h"
 #include "rackpool/result.h"
@@ -21,6 +22,11 @@ namespace rackpool::rack {
 
 // Whether `rack_directory`/pool is a link of create_memory_pool. Its target may be gone.
 [[nodiscard]] bool has_memory_pool_link(const std::filesystem::path& rack_directory);
+
+// Root calls `function` with the effective user and group ids of the owner of `path`; other users
+// keep their ids. A pool's copy and witnesses must belong to the pool's user, also under `sudo`.
+[[nodiscard]] Status run_as_file_owner(const std::filesystem::path& path,
+                                       const std::function<Status()>& function);
 
 // At logout, logind's RemoveIPC deletes a user's files in /dev/shm. These move such a pool to the
 // nodes directory of a locked rack and back, and do nothing for any other pool. After a failure or

@@ -103,7 +103,20 @@ void release_unmounted_pins(const daemon::RackLayout& rack, NodeId node_id) {
             << " stay pinned: " << status.error().describe() << '\n';
 }
 
+// Each user id has its own volatile witnesses, which also record write errors. A node that maps the
+// pool file must own it, whereas a pool process may serve another user's file.
+Status run_as_pool_writer(const daemon::RackLayout& rack, const std::function<Status()>& function) {
+  const std::filesystem::path path = has_pool_process(rack)
+                                         ? rack.get_pool_process().get_settings_file()
+                                         : rack.directory / "pool";
+  return ::access(path.c_str(), F_OK) == 0 ? run_as_file_owner(path, function) : function();
+}
+
 }  // namespace
+
+Status synchronise_rack_pool(const daemon::RackLayout& rack) {
+  return run_as_pool_writer(rack, [&] { return synchronise_unused_pool(rack.directory / "pool"); });
+}
 
 Status kill_processes(std::span<const ProcessLayout> layouts) {
   RACKPOOL_ASSIGN(processes, signal_processes(layouts, SIGKILL));
@@ -152,7 +165,10 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   RACKPOOL_ASSIGN(processes, find_processes(layouts));
   // The last writer synchronises the file at its exit. SIGKILL does not interrupt that, so with
   // many dirty pages it would exceed kSignalTimeout.
-  write_back_pool(rack.directory / "pool");
+  std::ignore = run_as_pool_writer(rack, [&] {
+    write_back_pool(rack.directory / "pool");
+    return Status{};
+  });
   // Nodes need the pool process in order to leave.
   RACKPOOL_TRY(resume_processes(std::span(layouts).last(1)));
   RACKPOOL_TRY(terminate_processes(nodes));
@@ -174,7 +190,7 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   for (const NodeId node_id : pinning_ids) release_unmounted_pins(rack, node_id);
   RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
   if (!options.keeps_pool) RACKPOOL_TRY(remove_memory_pool(rack.directory));
-  Status synchronisation = synchronise_unused_pool(rack.directory / "pool");
+  Status synchronisation = synchronise_rack_pool(rack);
   RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy, options.keeps_pool));
   wait_until_all(processes, options.reap_timeout, std::not_fn(&Process::has_pid));
   return synchronisation;

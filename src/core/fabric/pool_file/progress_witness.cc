@@ -59,10 +59,12 @@ Result<std::optional<std::uint64_t>> read_witnessed_count(const fs::path& path,
   return record.change_count;
 }
 
-fs::path get_volatile_directory() { return concatenate("/dev/shm/.rackpool-progress-", geteuid()); }
+fs::path get_volatile_directory(uid_t user_id = geteuid()) {
+  return concatenate("/dev/shm/.rackpool-progress-", user_id);
+}
 
-fs::path get_volatile_path(std::uint64_t name) {
-  return get_volatile_directory() / std::to_string(name);
+fs::path get_volatile_path(std::uint64_t name, uid_t user_id = geteuid()) {
+  return get_volatile_directory(user_id) / std::to_string(name);
 }
 
 // Empty if /proc does not list this thread. /proc/self has no descriptors after the main thread's
@@ -297,8 +299,14 @@ Status ProgressWitness::record_write_error(const PoolFile& file) {
 }
 
 bool ProgressWitness::has_write_error(const PoolFile& file) {
-  return access(get_volatile_path(get_write_error_name(file)).c_str(), F_OK) == 0 ||
-         errno != ENOENT;
+  const auto has_record = [&](uid_t user_id) {
+    return access(get_volatile_path(get_write_error_name(file), user_id).c_str(), F_OK) == 0 ||
+           errno != ENOENT;
+  };
+  // Root may mark or restore another user's file.
+  struct stat status = {};
+  return has_record(geteuid()) || (geteuid() == 0 && fstat(file.get_descriptor(), &status) == 0 &&
+                                   has_record(status.st_uid));
 }
 
 Status ProgressWitness::record_hash(const PoolFile& file, std::uint64_t hash) {
