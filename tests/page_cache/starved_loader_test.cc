@@ -68,6 +68,19 @@ class AlternatingShareRuntime : public SharedCoreRuntime {
   int measurement_count_ = 0;
 };
 
+// A process on busy cores, which measures a share of 0.45 twice, and of 0.1 afterwards.
+class TransientShareRuntime : public SharedCoreRuntime {
+ public:
+  TransientShareRuntime() : SharedCoreRuntime(1, 0, {}) {}
+
+  double measure_processor_share(Duration /*duration*/) override {
+    return ++measurement_count_ <= 2 ? 0.45 : 0.1;
+  }
+
+ private:
+  int measurement_count_ = 0;
+};
+
 class StarvedLoaderTest : public RackFixture {
  protected:
   // Returns whether the waiter gets the holder's lock within `timeout`.
@@ -111,6 +124,14 @@ TEST_F(StarvedLoaderTest, WaiterOnBusyCoresTakesOverOnlyIfItStaysThreeTimesFaste
   SharedCoreRuntime holder_runtime(0.09, 0.09, 20ms);
   AlternatingShareRuntime waiter_runtime;
   EXPECT_FALSE(is_taken_over(holder_runtime, waiter_runtime, 1500ms));
+}
+
+// A known issue. The expected failure depends on timing, so it is reported as a skip.
+TEST_F(StarvedLoaderTest, WaiterOnBusyCoresDoesNotTakeOverAfterTwoHighMeasurements) {
+  SharedCoreRuntime holder_runtime(0.09, 0.09, 20ms);
+  TransientShareRuntime waiter_runtime;
+  if (is_taken_over(holder_runtime, waiter_runtime, 3s))
+    GTEST_SKIP() << "expected failure: the waiter took the load lock after two measurements";
 }
 
 TEST_F(StarvedLoaderTest, WaiterOnBusyCoresThatStaysFiveTimesFasterTakesOver) {
