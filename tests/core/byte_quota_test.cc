@@ -1,4 +1,6 @@
 // The quota on bytes, for tenants whose values share segments.
+#include <gtest/gtest-spi.h>
+
 #include <latch>
 #include <map>
 #include <random>
@@ -228,6 +230,26 @@ TEST_F(SkewedIndexQuotaTest, AnOverestimateRefusesNoPublishWithinTheQuota) {
   put_skewed_values(node, "other", 16, false);
   put_skewed_values(node, "tenant", 14, true);
   EXPECT_THAT(publish_values(session, "", 40), IsOk());
+}
+
+// A sample inside a read section reads at most the first half of this index. The quota is 32 MiB.
+class SectionQuotaTest : public SkewedIndexQuotaTest {
+ protected:
+  void SetUp() override {
+    create_rack(
+        {.pool_bytes = 128 * kMebibyte, .index_capacity = 2'000'000, .tenant_quota_percent = 25});
+  }
+};
+
+// Expected to fail: see journal/section-samples-miss-byte-quota.md.
+TEST_F(SectionQuotaTest, APublishInASectionStaysWithinTheQuota) {
+  Node node = join_node(0);
+  put_skewed_values(node, "tenant", 50, false);
+  Session session = get_or_throw(node.open_session());
+  ASSERT_THAT(publish_values(session, "", 40), FailsWith(ErrorCode::full));
+  const ReadSection section = session.begin_read();
+  const auto result = publish_values(session, "", 40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_error(result, ErrorCode::full)), "full");
 }
 
 class NewNodeQuotaTest : public RackFixture {
