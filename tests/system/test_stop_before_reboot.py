@@ -9,7 +9,8 @@ import time
 
 import pytest
 
-from rack_driver import EXIT_CORRUPT, Rack, needs_root, wait_until
+from ports import reserve_port
+from rack_driver import EXIT_CORRUPT, Rack, is_running, needs_root, wait_until
 from stored_files import BOOT_ID_OFFSET, BOOT_ID_PATH, Machine, copy_file, take_token
 
 pytestmark = needs_root
@@ -54,6 +55,41 @@ def test_leave_of_a_node_that_was_killed(rack, tmp_path):
     rack.inject_fault("kill", 0)
     rack.run_command("leave")
     expect_value_after_reboot(rack, tmp_path / "machine")
+
+
+def start_pool_process(rack, pool_file, transport, prefix=()):
+    with reserve_port("127.0.0.1") as reservation:
+        address = f"127.0.0.1:{reservation.getsockname()[1]}" if transport == "tcp" else None
+        command = rack.build_command("pool", nodes=1, pool_size="16MiB", pool_file=pool_file,
+                                     transport=transport, listen=address)
+        process = subprocess.Popen([*prefix, *command], stdout=subprocess.PIPE)
+        assert process.stdout.readline()
+    return process
+
+
+@pytest.mark.parametrize("transport", ["tcp", "native"])
+def test_sighup_stops_the_pool_process_cleanly(create_rack, pool_file, tmp_path, transport):
+    """systemd sends SIGHUP to every process of a login session at shutdown."""
+    process = start_pool_process(create_rack(), pool_file, transport)
+    process.send_signal(signal.SIGHUP)
+    process.communicate(timeout=60)
+    machine = Machine(tmp_path / "machine")
+    rebooted_rack = Rack(tmp_path / "rack", machine.program)
+    try:
+        rebooted_rack.start_nodes(pool_file=pool_file, transport=transport)
+    finally:
+        rebooted_rack.run_command("down", reap_timeout=0)
+        machine.close()
+
+
+def test_pool_process_ignores_sighup_under_nohup(create_rack, pool_file):
+    rack = create_rack()
+    process = start_pool_process(rack, pool_file, "tcp", prefix=["nohup"])
+    process.send_signal(signal.SIGHUP)
+    time.sleep(0.5)
+    assert is_running(process.pid)
+    rack.run_command("down", reap_timeout=0)
+    process.communicate(timeout=60)
 
 
 def test_stop_signal_during_the_join(rack, pool_file, tmp_path):

@@ -58,6 +58,12 @@ Status serve_until_signal(const PoolServerOptions& options) {
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
+  // systemd sends it to a login session at shutdown. Once blocked, it would also arrive under
+  // nohup.
+  if (struct sigaction action = {};
+      sigaction(SIGHUP, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
+    sigaddset(&signals, SIGHUP);
+  }
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   raise_limits();
   populate_code_pages();
