@@ -80,6 +80,25 @@ def test_put_on_full_tmpfs_does_not_fence_an_idle_lock_holder(file_system, make_
     assert holder.returncode == 0, error_output
 
 
+@needs_root
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="The pool process stops serving when it cannot allocate a page.")
+@pytest.mark.parametrize("transport", ["tcp", "native"])
+def test_put_on_full_tmpfs_does_not_stop_the_pool_process(file_system, make_rack, transport):
+    with limit_free_space(file_system):
+        rack = make_rack(2, "60MiB", None, pool_file=file_system / "pool", transport=transport)
+    with rack.spawn_command("lock", "name", "--", "sh", "-c", "echo; cat; sleep 4") as holder:
+        holder.stdout.readline()
+        fill_file_system(file_system / "filler")
+        for index in range(20):
+            result = rack.run_command("put", f"key{index}", input=bytes(MIB), node=1, check=False)
+            if result.returncode != 0:
+                break
+        _, error_output = holder.communicate()
+    (file_system / "filler").unlink()
+    assert holder.returncode == 0, error_output
+
+
 @pytest.mark.deadline
 def test_slow_atomic_publish_does_not_block_another_tenant(make_rack, start_client):
     rack, duration_ms = make_rack(2, "128MiB", None), 10_000
