@@ -73,3 +73,16 @@ def test_volume_with_the_hosts_path_stays_readable_after_its_image_is_removed(ma
     rack.run_command("remove", model)
     assert container.communicate(b"\n")[0] == b"text"
     wait_until(lambda: not root.exists())
+
+
+@pytest.mark.parametrize("target_format", ["/host{root}", "/{root.parent.name}/{root.name}"])
+def test_volume_whose_path_ends_as_the_hosts_survives_remove(make_rack, registry, target_format):
+    rack = make_rack(nodes=1)
+    model = registry.push_image("model", build_image([{"data": b"text"}]))
+    root = rack.mount_image(model)
+    target = target_format.format(root=root)
+    container = start_shell(rack, push_shell_image(registry), f"read line; cat {target}/data",
+                            volume=f"{root}:{target}:ro")
+    rack.run_command("remove", model)
+    assert container.communicate(b"\n")[0] == b"text"
+    wait_until(lambda: not root.exists())

@@ -65,18 +65,21 @@ std::set<std::uint64_t> list_overlaid_trees(const fs::path& directory) {
 bool has_bind_mount_of_root(const TreeLayout& tree) {
   const fs::path marker = fs::path(kLayersName) / tree.get_marker_name();
   // A namespace can have a copy of all the host's mounts, which is no use of the tree. A volume
-  // with the same path differs from a copy in the file system that holds its mount point.
+  // with the same suffix differs from a copy in the file system that holds its mount point.
   const std::string root_suffix = concatenate('/', kRootsName, '/', tree.name);
   const auto host_devices = list_parent_devices("/proc/self", root_suffix);
-  std::error_code error;
-  // The kernel lists a mount point without symbolic links.
-  const fs::path root = fs::canonical(tree.directory, error).concat(root_suffix);
   const auto is_volume = [&](const fs::path& process_directory, const MountEntry& mount) {
-    return !mount.mount_point.ends_with(root_suffix) ||
-           (mount.mount_point == root && !host_devices.empty() &&
-            !std::ranges::includes(host_devices,
-                                   list_parent_devices(process_directory, root_suffix)));
+    if (!mount.mount_point.ends_with(root_suffix)) return true;
+    // The layer namespace has the original mount, on the tmpfs of `create_mount_namespaces`.
+    if (mount.mount_point == root_suffix &&
+        read_root_mount(process_directory).get_option("mode") == "700") {
+      return false;
+    }
+    return !host_devices.empty() &&
+           !std::ranges::includes(host_devices,
+                                  list_parent_devices(process_directory, root_suffix));
   };
+  std::error_code error;
   std::set<fs::path> namespace_names;
   for (const fs::directory_entry& process : fs::directory_iterator("/proc", error)) {
     const fs::path thread = find_live_thread(process.path());
@@ -87,6 +90,9 @@ bool has_bind_mount_of_root(const TreeLayout& tree) {
       // A process that has called chroot, or has exited, lists only a part of its namespace.
       if (mount.mount_point == "/") namespace_names.insert(namespace_name);
     }
+    // `is_volume` has read empty tables if the process has exited meanwhile.
+    if (fs::read_symlink(thread / "ns/mnt", error) != namespace_name)
+      namespace_names.erase(namespace_name);
   }
   return false;
 }
