@@ -136,6 +136,24 @@ TEST_F(RefetcherTest, BlockedReadsAndTheirRepeatsFailWithinOneTimeout) {
   EXPECT_LT(Clock::now() - start_time, 2 * options_.retry_timeout);
 }
 
+TEST_F(RefetcherTest, ShortStallAfterALongTransferFailsNoRead) {
+  options_.retry_timeout = 4s;
+  start_rack(1);
+  TestLayer layer = make_layer("slow", 1);
+  layer.entries.push_back(make_file("last", std::string(8192, 'x')));
+  layer = TestLayer(layer.entries);
+  layer.set_blob(compress_zstd(build_tar(layer.entries)));
+  const Chain chain = mount_image(0, registry_.push_image("slow", {layer})).value();
+  evict_all_pages();
+  // The first response lasts for 5 s, and the second begins 1.5 s later.
+  registry_.set_layer_hook([is_first = true](const MockRequest&, MockResponse& response) mutable {
+    if (!std::exchange(is_first, false)) return std::this_thread::sleep_for(1500ms);
+    response.sent_byte_count = 100 << 12;
+    response.chunk_delay = 50ms;
+  });
+  EXPECT_THAT(verify_refetched_files(chain, TestLayer({layer.entries.back()})), IsOk());
+}
+
 TEST_F(RefetcherTest, FrameLargerThanThePoolIsFetchedOnceInTheRack) {
   constexpr std::size_t kNodeCount = 3;
   options_.protection_interval = 1s;

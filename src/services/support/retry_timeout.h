@@ -20,9 +20,10 @@ class RetryTimeout {
 
   [[nodiscard]] Duration get_duration() const { return timeout_; }
 
-  [[nodiscard]] bool has_expired(TimePoint arrival_time) const {
+  // `extension` is added to the timeout. It does not apply to a repeat.
+  [[nodiscard]] bool has_expired(TimePoint arrival_time, Duration extension = {}) const {
     const std::lock_guard lock(mutex_);
-    return std::chrono::steady_clock::now() - arrival_time >= timeout_ ||
+    return std::chrono::steady_clock::now() - arrival_time - extension >= timeout_ ||
            std::ranges::any_of(repeat_intervals_, [&](const Interval& interval) {
              return arrival_time >= interval.start_time && arrival_time < interval.end_time;
            });

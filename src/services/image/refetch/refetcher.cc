@@ -37,6 +37,13 @@ bool is_transient(const Error& error) {
 
 }  // namespace
 
+void Refetcher::Fetch::record_progress(TimePoint time) {
+  // The estimate of another node's progress time can decrease.
+  const Duration interval = time - progress_time.exchange(time);
+  if (std::chrono::abs(interval) <= kStallInterval)
+    transfer_duration = transfer_duration.load() + interval;
+}
+
 Refetcher::~Refetcher() {
   context_.stop_source.request_stop();
   threads_.clear();
@@ -55,7 +62,7 @@ Status Refetcher::read_page(const Request& request) {
     const std::uint64_t ended_count = ended_fetch_count_;
     lock.unlock();
     is_served = check_not_stopped(request.stop_token).and_then([&] {
-      return catch_exceptions([&] { return advance_read(request); });
+      return catch_exceptions([&] { return advance_read(read); });
     });
     lock.lock();
     fetch_ended_.wait_for(lock, request.stop_token, kPollInterval,
@@ -67,7 +74,8 @@ Status Refetcher::read_page(const Request& request) {
   return {};
 }
 
-Result<bool> Refetcher::advance_read(const Request& request) {
+Result<bool> Refetcher::advance_read(Read& read) {
+  const Request& request = read.request;
   Lookup lookup{make_content_key(request.expected.digest), request.output, request.offset};
   RACKPOOL_TRY(context_.pool.look_up_pages({&lookup, 1}, page_cache::PageAccess::probe));
   if (is_page_hit(lookup)) return true;
@@ -91,7 +99,7 @@ Result<bool> Refetcher::advance_read(const Request& request) {
         return true;
       }
       Error error{ErrorCode::io_error, origin.get_name() + " does not respond"};
-      const FetchState state = advance_candidate(request, candidate, error);
+      const FetchState state = advance_candidate(read, candidate, error);
       if (state == FetchState::on_time && ++on_time_count >= late_count) return false;
       if (state == FetchState::failing || state == FetchState::slow) ++late_count;
       if (state >= best_state) {
@@ -100,7 +108,8 @@ Result<bool> Refetcher::advance_read(const Request& request) {
     }
   }
   if (best_state == FetchState::refused) return tl::unexpected(best_error);
-  if (best_state >= FetchState::slow || !best_source->timeout.has_expired(request.arrival_time)) {
+  if (best_state >= FetchState::slow ||
+      !best_source->timeout.has_expired(request.arrival_time, read.timeout_extension)) {
     return false;
   }
   best_source->timeout.record_expiry();
@@ -145,8 +154,9 @@ std::shared_ptr<SpanFetcher> Refetcher::add_fetcher(const ImageLayer& layer, Ope
   return entry.value;
 }
 
-Refetcher::FetchState Refetcher::advance_candidate(const Request& request,
-                                                   const Candidate& candidate, Error& error) {
+Refetcher::FetchState Refetcher::advance_candidate(Read& read, const Candidate& candidate,
+                                                   Error& error) {
+  const Request& request = read.request;
   const std::size_t credentials_hash = candidate.origin.hash_credentials();
   const std::lock_guard lock(mutex_);
   const TimePoint now = Clock::now();
@@ -164,7 +174,8 @@ Refetcher::FetchState Refetcher::advance_candidate(const Request& request,
     // Only a transient failure is worth a second attempt for the same read.
     const bool is_final =
         failure.time >= request.arrival_time &&
-        (!is_transient(error) || source.timeout.has_expired(request.arrival_time));
+        (!is_transient(error) ||
+         source.timeout.has_expired(request.arrival_time, read.timeout_extension));
     if (!is_fetching && (is_final || now < failure.time + get_retry_delay(failure.count))) {
       return is_transient(error) ? FetchState::failing : FetchState::refused;
     }
@@ -180,6 +191,9 @@ Refetcher::FetchState Refetcher::advance_candidate(const Request& request,
   // A read for which there is no free fetch depends on the progress of another.
   const auto entry = source.fetches.find(candidate.span_index);
   const Fetch& fetch = (entry != source.fetches.end() ? entry : source.fetches.begin())->second;
+  const Duration transfer_duration = std::min<Duration>(
+      fetch.transfer_duration, fetch.progress_time.load() - request.arrival_time);
+  read.timeout_extension = std::max(read.timeout_extension, transfer_duration);
   const bool has_stalled = now - fetch.progress_time.load() > kStallInterval;
   source.is_degraded |= has_stalled || now > fetch.due_time;
   // Of many failing sources, one has always just begun its next attempt, which is no progress.
@@ -234,7 +248,7 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
   };
   // During an outage, nodes take the load lock in turn, which must not count as progress.
   const auto record_progress = [&](Duration stall_duration) {
-    if (!fetch.is_retry) fetch.progress_time = Clock::now() - stall_duration;
+    if (!fetch.is_retry) fetch.record_progress(Clock::now() - stall_duration);
   };
   // A wait for another repository must not make this source late, or reads would use other
   // tenants'.

@@ -37,7 +37,7 @@ class Refetcher {
   };
   // Fills `output` from `offset` of the page. Fails at once if every source denies access, has lost
   // the blob or sends other bytes. Otherwise it fails after the retry timeout, unless a fetch of
-  // the page is then making progress.
+  // the page is then making progress. The longest transfer does not count towards that timeout.
   [[nodiscard]] Status read_page(const Request& request);
   // Frees the memory and the spill files that no read has used for kSpillTimeout.
   void close_idle_sources();
@@ -52,6 +52,8 @@ class Refetcher {
     const Request& request;
     // The requested bytes, once a fetch has delivered them.
     std::optional<std::vector<std::byte>> bytes;
+    // The greatest Fetch::transfer_duration, not the sum, so that endless retries still time out.
+    Duration timeout_extension{};
   };
   struct Fetch {
     // From then on, reads also use their next source.
@@ -61,9 +63,13 @@ class Refetcher {
     bool uses_blob_lock = false;
     RequestAdmission::Ticket ticket;
     std::atomic<bool> has_bytes{false};
+    // The time during which it has made progress without a stall.
+    std::atomic<Duration> transfer_duration{};
 
+    // One thread calls these two at a time.
+    void record_progress(TimePoint time);
     void record_bytes() {
-      progress_time = std::chrono::steady_clock::now();
+      record_progress(std::chrono::steady_clock::now());
       has_bytes = true;
     }
   };
@@ -108,13 +114,12 @@ class Refetcher {
 
   // Returns true if it has filled the output, and an error if the read must not wait any longer.
   // Otherwise it starts the fetches that the read needs now.
-  [[nodiscard]] Result<bool> advance_read(const Request& request);
+  [[nodiscard]] Result<bool> advance_read(Read& read);
   [[nodiscard]] Result<Candidate> prepare_candidate(const Request& request,
                                                     const LayerSource& origin);
   [[nodiscard]] std::shared_ptr<SpanFetcher> add_fetcher(const ImageLayer& layer, OpenLayer table);
   // Sets `error` if the candidate has failed.
-  [[nodiscard]] FetchState advance_candidate(const Request& request, const Candidate& candidate,
-                                             Error& error);
+  [[nodiscard]] FetchState advance_candidate(Read& read, const Candidate& candidate, Error& error);
   // These two require `mutex_`.
   void start_fetch(const Candidate& candidate, std::uint32_t page_index);
   void join_ended_threads();
