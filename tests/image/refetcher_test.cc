@@ -244,6 +244,24 @@ TEST_F(RefetcherTest, LargeZstdWindowWaitsForTheMemoryBudgetAndOtherLayersDoNot)
   EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
+TEST_F(RefetcherTest, LayerTableThatTheDiskRefusesFailsNoRead) {
+  options_.retry_timeout = 10s;
+  start_rack(1);
+  ASSERT_THAT(mount_image(0, reference_), IsOk());
+  // A restart reopens the tree table whatever the budget.
+  stores_[0].reset();
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_)) {
+    if (entry.path().filename().string().starts_with("layer2")) std::filesystem::remove(entry);
+  }
+  options_.table_budget_bytes = 1;
+  restart_store(0);
+  const Chain chain = get_store().open_chain("a", layer_.diff_id).value();
+  inject_fault(0, LinkFault::cut);
+  registry_.take_layer_bytes();
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_LT(registry_.take_layer_bytes(), 4 * layer_.blob.size());
+}
+
 TEST(RetryTimeoutTest, RepeatStaysExpiredAfterALaterExpiry) {
   RetryTimeout timeout(1h);
   TimePoint arrival_time;

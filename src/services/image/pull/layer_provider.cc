@@ -55,8 +55,12 @@ std::vector<std::string> list_table_names(std::span<const ImageLayer> layers) {
   return names;
 }
 
-Result<std::optional<OpenLayer>> find_layer_table(Context& context, const ImageLayer& layer) {
-  RACKPOOL_ASSIGN(file, context.tables.find_table(make_layer_table_name(layer)));
+Result<std::optional<OpenLayer>> find_layer_table(Context& context, const ImageLayer& layer,
+                                                  bool may_use_memory) {
+  const std::string name = make_layer_table_name(layer);
+  auto found = context.tables.find_table(name);
+  if (!found && may_use_memory) found = context.tables.read_table(name);
+  RACKPOOL_ASSIGN(file, std::move(found));
   if (!file) return std::nullopt;
   RACKPOOL_ASSIGN(table, LayerTable::parse(file->get_bytes()));
   RACKPOOL_TRY(verify_layer(layer, table));
@@ -306,15 +310,16 @@ Status LayerProvider::check_queue_timeout(std::optional<TimePoint>& congestion_s
 }
 
 Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,
-                                            const std::function<void()>& on_download) {
+                                            const std::function<void()>& on_download,
+                                            bool may_use_memory) {
   std::optional<OpenLayer> opened;
   const auto find_table = [&]() -> Result<bool> {
-    return find_layer_table(context_, layer).map([&](const auto& found) {
+    return find_layer_table(context_, layer, may_use_memory).map([&](const auto& found) {
       return !!(opened = found);
     });
   };
   const auto load = [&](const LoadPermits& permits) {
-    Job job{&layer};
+    Job job{.layer = &layer, .may_use_memory = may_use_memory};
     const auto report_progress = [&] {
       permits.report_progress();
       if (on_download) on_download();
@@ -377,8 +382,10 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
   };
   auto file = registry::run_with_endpoint_fallback([&](registry::EndpointSelection& selection) {
     fetched_bytes_ -= job.fetched_bytes.exchange(0);
-    return context_.tables.create_table(make_layer_table_name(layer),
-                                        std::bind_front(write_table, &selection));
+    const std::string name = make_layer_table_name(layer);
+    const auto write_file = std::bind_front(write_table, &selection);
+    return job.may_use_memory ? context_.tables.create_table_through_memory(name, write_file)
+                              : context_.tables.create_table(name, write_file);
   });
   if (!file) RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));
   RACKPOOL_TRY(file);

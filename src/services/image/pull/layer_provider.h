@@ -16,9 +16,11 @@ struct OpenLayer {
 [[nodiscard]] std::string make_layer_table_name(const ImageLayer& layer);
 // Returns the names of all tables that the layers can have.
 [[nodiscard]] std::vector<std::string> list_table_names(std::span<const ImageLayer> layers);
-// Returns the layer's table from disk or from the pool.
+// Returns the layer's table from disk or from the pool. With `may_use_memory`, a table that cannot
+// be stored on disk stays in memory for as long as the result exists.
 [[nodiscard]] Result<std::optional<OpenLayer>> find_layer_table(Context& context,
-                                                                const ImageLayer& layer);
+                                                                const ImageLayer& layer,
+                                                                bool may_use_memory = false);
 
 struct ProvidedLayers {
   // The record's layers, with their sizes.
@@ -42,8 +44,10 @@ class LayerProvider {
   [[nodiscard]] Result<ProvidedLayers> provide_layers(const ProgressCallback& on_progress);
   // Returns the table from disk or from the pool, and loads the layer again if both have lost it.
   // That load calls `on_download`, if it is set, for each piece of the blob.
+  // `may_use_memory` is as for `find_layer_table`.
   [[nodiscard]] Result<OpenLayer> open_layer(const ImageLayer& layer,
-                                             const std::function<void()>& on_download = {});
+                                             const std::function<void()>& on_download = {},
+                                             bool may_use_memory = false);
 
  private:
   struct Job {
@@ -53,6 +57,7 @@ class LayerProvider {
     std::atomic<LayerState> state{LayerState::waiting};
     std::atomic<std::uint64_t> fetched_bytes{0};
     bool has_checked_access = false;
+    bool may_use_memory = false;
   };
 
   // What the loader of a layer holds: the node's permit, and the rack's lock, which needs reports.

@@ -146,8 +146,12 @@ Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request
   return candidate;
 }
 
-std::shared_ptr<SpanFetcher> Refetcher::add_fetcher(const ImageLayer& layer, OpenLayer table) {
-  const auto fetcher = std::make_shared<SpanFetcher>(context_, page_buffer_, std::move(table));
+std::shared_ptr<SpanFetcher> Refetcher::add_fetcher(
+    const ImageLayer& layer, OpenLayer table, std::shared_ptr<MemoryBudget::Charge> table_charge) {
+  // The deleter owns the charge.
+  const std::shared_ptr<SpanFetcher> fetcher(
+      new SpanFetcher(context_, page_buffer_, std::move(table)),
+      [charge = std::move(table_charge)](const SpanFetcher* unused) { delete unused; });
   const std::lock_guard lock(mutex_);
   auto& entry = fetchers_[make_layer_table_name(layer)];
   if (!entry.value) entry = {fetcher, Clock::now()};
@@ -286,14 +290,23 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
 
 Status Refetcher::load_table(const Candidate& candidate, Fetch& fetch) {
   const LayerSource& origin = candidate.origin;
+  const auto keep_table = [&](const OpenLayer& table) -> Status {
+    auto charge = std::make_shared<MemoryBudget::Charge>(context_.refetch_memory_budget,
+                                                         origin.record->tenant);
+    if (!context_.tables.find_on_disk(make_layer_table_name(*origin.layer)))
+      RACKPOOL_TRY(charge->charge_memory(table.file.get_bytes().size()));
+    std::ignore = add_fetcher(*origin.layer, table, std::move(charge));
+    return {};
+  };
   return origin.try_credentials(
       context_.client, candidate.source->needs_helper, [&](const registry::Keychain& keychain) {
         ImageRecord record = *origin.record;
         record.keychain = keychain;
         return LayerProvider(context_, record, {}, /*is_for_start=*/false,
                              /*retries_mirrors=*/false)
-            .open_layer(*origin.layer, [&] { fetch.record_bytes(); })
-            .map([&](const OpenLayer& table) { std::ignore = add_fetcher(*origin.layer, table); });
+            .open_layer(
+                *origin.layer, [&] { fetch.record_bytes(); }, /*may_use_memory=*/true)
+            .and_then(keep_table);
       });
 }
 

@@ -117,7 +117,9 @@ class Refetcher {
   [[nodiscard]] Result<bool> advance_read(Read& read);
   [[nodiscard]] Result<Candidate> prepare_candidate(const Request& request,
                                                     const LayerSource& origin);
-  [[nodiscard]] std::shared_ptr<SpanFetcher> add_fetcher(const ImageLayer& layer, OpenLayer table);
+  [[nodiscard]] std::shared_ptr<SpanFetcher> add_fetcher(
+      const ImageLayer& layer, OpenLayer table,
+      std::shared_ptr<MemoryBudget::Charge> table_charge = {});
   // Sets `error` if the candidate has failed.
   [[nodiscard]] FetchState advance_candidate(Read& read, const Candidate& candidate, Error& error);
   // These two require `mutex_`.

@@ -149,6 +149,18 @@ Result<MappedTable> TableStore::create_table(const std::string& name,
   return table;
 }
 
+Result<MappedTable> TableStore::create_table_through_memory(
+    const std::string& name, const std::function<Status(int)>& write_table) {
+  const FileDescriptor file(::memfd_create("table", MFD_CLOEXEC));
+  if (!file) return make_system_error("cannot create a memory file");
+  RACKPOOL_TRY(catch_exceptions([&] { return write_table(file.get()); }));
+  RACKPOOL_ASSIGN(table, map_table(name, file.get()));
+  const auto copy_table = [&](int descriptor) {
+    return write_at_offset(descriptor, 0, table.get_bytes());
+  };
+  return create_table(name, copy_table).value_or(table);
+}
+
 Result<MappedTable> TableStore::map_table(const std::string& name, int descriptor) {
   Result<MappedTable> table = MappedTable::map(descriptor);
   if (has_error(table, ErrorCode::corrupt) && std::has_single_bit(++damaged_table_count_)) {

@@ -39,6 +39,10 @@ class TableStore {
   // it.
   [[nodiscard]] Result<MappedTable> create_table(const std::string& name,
                                                  const std::function<Status(int)>& write_table);
+  // As create_table, but it writes to memory first, and returns that copy if the table cannot be
+  // stored on disk.
+  [[nodiscard]] Result<MappedTable> create_table_through_memory(
+      const std::string& name, const std::function<Status(int)>& write_table);
   // Copies `table` to the pool, as far as it fits.
   [[nodiscard]] Status publish_table(const std::string& name, const MappedTable& table);
   [[nodiscard]] std::optional<MappedTable> find_on_disk(const std::string& name);
