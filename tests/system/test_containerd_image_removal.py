@@ -25,3 +25,15 @@ def test_large_configuration_does_not_keep_a_removed_image(cluster):
     containerd.remove_image(image_id)
     wait_until(lambda: not record.exists())
     assert large_reference in rack.run_command("images", node=0, tenant="team-bob").stdout.decode()
+
+
+def test_image_without_layers_does_not_keep_a_removed_image(cluster):
+    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
+    containerd, registry = cluster.start_containerd(0, version="2"), cluster.registry
+    image_id = pull_as(containerd, "alice",
+                       registry.push_image("private", build_image([BASE_LAYER])))
+    [record] = rack.directory.glob("nodes/0/images/records/*")
+    pull_as(containerd, "bob", registry.push_image("bob", build_data_image(1, 1000)[0]))
+    pull_as(containerd, "bob", registry.push_image("bob:empty", build_image([])))
+    containerd.remove_image(image_id)
+    wait_until(lambda: not record.exists())

@@ -180,6 +180,8 @@ RpcResult<registry::Digest> ImageProxy::fetch_chain_id(const Context& context,
   std::string_view info = (*response.mutable_info())["info"];
   if (status.ok() && info.starts_with(kPrefix)) {
     info.remove_prefix(kPrefix.size());
+    // An image without layers has an empty chain id, and no snapshot.
+    if (info.starts_with('"')) return registry::Digest{};
     if (const auto chain_id = registry::Digest::parse(info.substr(0, info.find('"'))))
       return *chain_id;
   }
