@@ -13,7 +13,7 @@ from stored_files import BOOT_ID_OFFSET, BOOT_ID_PATH, start_rack
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
 from test_full_file_system import limit_free_space
 from test_migration import ARCHIVE
-from test_stored_files import extract_released_pool
+from test_stored_files import create_machine_rack, extract_released_pool  # noqa: F401
 from test_stray_stores import PoolFile
 
 # Under the hash seed of `file/pool` in stopped-format-3.tar.xz, these lock names of the tenant
@@ -21,11 +21,13 @@ from test_stray_stores import PoolFile
 COLLIDING_NAMES = ("1497392", "1645094")
 
 
+@needs_root
 @pytest.mark.xfail(raises=AssertionError, strict=True,
                    reason="The pool has no name words, so 27 bits identify a lock in its bucket.")
-def test_released_pool_tells_colliding_lock_names_apart(create_rack, tmp_path):
+def test_released_pool_tells_colliding_lock_names_apart(
+        create_machine_rack, tmp_path):  # noqa: F811
     directory, _ = extract_released_pool(tmp_path, 3, "file")
-    rack = start_rack(create_rack(), directory / "pool", "file")
+    rack = start_rack(create_machine_rack(), directory / "pool", "file")
     with rack.spawn_command("lock", COLLIDING_NAMES[0], "--", "sh", "-c", "echo; cat") as holder:
         holder.stdout.readline()
         other_result, colliding_result = (
