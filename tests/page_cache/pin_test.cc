@@ -8,6 +8,8 @@
 #include "core/rack_fixture.h"
 #include "rackpool/page_cache.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <fstream>
 
 namespace rackpool::test {
@@ -157,6 +159,22 @@ TEST_F(PinTest, PinAndItsHostSurviveALostPageOfEitherReplica) {
   EXPECT_TRUE(has_page_at(offset, 0));
   ASSERT_THAT(release_pins(session, kHost), IsOk());
   EXPECT_EQ(get_status().pinned_bytes, 0);
+}
+
+// Expected to fail: zero means unpinned, and no third word contradicts two lost replicas.
+TEST_F(PinTest, PinSurvivesTheLossOfBothReplicas) {
+  Node node = join_node(kLastNode);
+  Session session = get_or_throw(node.open_session());
+  const Layout layout = get_layout(session);
+  const std::uint64_t offset = get_or_throw(insert_and_pin(session, kHost, 0));
+  zero_bytes(layout.pin_hosts, layout.index.offset - layout.pin_hosts);
+  ASSERT_TRUE(has_page_at(offset, 0));
+  ASSERT_THAT(page_cache::evict_all_pages(session), IsOk());
+  // A full pool still has free segments, so this overwrites one key until the page's is reused.
+  const std::string value = make_value(1, 500'000);
+  for (int index = 0; index < 4000 && has_page_at(offset, 0); ++index)
+    ASSERT_THAT(session.put({"other", "key"}, to_bytes(value)), IsOk());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_page_at(offset, 0)), "has_page_at");
 }
 
 TEST_F(PinTest, RepairRestoresEitherReplicaButNoReleasedPin) {

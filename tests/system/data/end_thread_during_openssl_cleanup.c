@@ -10,6 +10,10 @@
 
 #include "rackpool/rackpool.h"
 
+#ifndef CLEANUP_DURATION_MS
+#define CLEANUP_DURATION_MS 200
+#endif
+
 #define FIND_FUNCTION(name) ((__typeof__(&(name)))dlsym(library, #name))
 
 static void* library;
@@ -38,7 +42,7 @@ static void* put_value(void* unused) {
 
 static void release_worker(void) {
   sem_post(&cleanup_begun);
-  usleep(200000);
+  usleep(CLEANUP_DURATION_MS * 1000);
 }
 
 static void join_worker(void) { pthread_join(worker, NULL); }

@@ -1,0 +1,120 @@
+"""Known issues: stalled, hung, signalled and exiting processes, and a changed node id.
+
+Only `expect_promise` raises the expected exception, so a failed set-up fails the test.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from expected_failures import expect_promise, mark_known_issue
+from known_issue_fixtures import run_with_timeout
+from rack_driver import IS_SANITIZED, SOURCE_DIRECTORY, needs_root, wait_until
+from test_lock_command import get_supervisor_pid
+from test_native_failover import LIBC, PTRACE_DETACH, PTRACE_SEIZE
+from test_tcp_fork_and_exit import LIBRARY
+
+
+@needs_root
+@pytest.mark.deadline
+@mark_known_issue("The watchdog can kill process 1 only through ptrace.")
+def test_standby_replaces_hung_init_that_cannot_be_traced(create_rack, tmp_path):
+    options = {"transport": "native", "pool_file": tmp_path / "pool", "pool_size": "32MiB"}
+    server, standby, log_path = create_rack(), create_rack(), tmp_path / "server.log"
+    with log_path.open("w") as log:
+        launcher = subprocess.Popen(["unshare", "--pid", "--fork", "--kill-child", "--mount-proc",
+                                     *server.build_command("pool", "--standby", **options)],
+                                    stdout=log, stderr=log)
+    children_path = Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children")
+
+    def has_taken_over():
+        return "listening on mailboxes" in standby.read_log("pool-process")
+
+    try:
+        wait_until(lambda: "listening on mailboxes" in log_path.read_text())
+        standby.run_command("pool", "--standby", "--detach", **options)
+        pid = int(children_path.read_text())
+        # A thread has at most one tracer.
+        assert LIBC.ptrace(PTRACE_SEIZE, pid, None, None) == 0
+        os.kill(pid, signal.SIGSTOP)
+        os.waitpid(pid, 0)
+        with suppress(AssertionError):
+            wait_until(has_taken_over, timeout_s=4)
+        expect_promise(has_taken_over(), "the standby does not serve 4 s after the hang")
+    finally:
+        for pid in map(int, children_path.read_text().split()):
+            LIBC.ptrace(PTRACE_DETACH, pid, None, None)
+            os.kill(pid, signal.SIGKILL)
+        launcher.wait()
+
+
+@pytest.mark.deadline
+@mark_known_issue("An age omits at most a quarter of renew_deadline.", strict=False)
+def test_second_stall_of_all_nodes_does_not_count_against_a_lease(make_rack):
+    rack = make_rack(2, "64MiB", None, renew_deadline="4s")
+    observer, before = rack.get_node_status(0), rack.get_node_status(1)
+    # Node 1 is silent for 3.5 s while node 0 runs, and twice for 1.5 s while it does not.
+    os.kill(before["pid"], signal.SIGSTOP)
+    time.sleep(2.9)
+    for _ in range(2):
+        os.kill(observer["pid"], signal.SIGSTOP)
+        time.sleep(1.5)
+        os.kill(observer["pid"], signal.SIGCONT)
+        time.sleep(0.3)
+    os.kill(before["pid"], signal.SIGCONT)
+    after = rack.get_node_status(1)
+    expect_promise((after["state"], after["incarnation"]) == ("live", before["incarnation"]),
+                   f"node 1 was fenced: {after}")
+
+
+@mark_known_issue("Each process of `lock` forwards its own copy of the signal.", strict=False)
+def test_signal_to_both_lock_processes_reaches_the_command_once(make_rack):
+    # Real-time signals are queued, and delivered in order. SIGRTMIN + 1 ends the count.
+    source = ("import signal;"
+              "numbers = [signal.SIGRTMIN, signal.SIGRTMIN + 1];"
+              "signal.pthread_sigmask(signal.SIG_BLOCK, numbers);"
+              "signal.alarm(30);"
+              "print(flush=True);"
+              "print(len(list(iter(lambda: signal.sigwait(numbers), numbers[1]))))")
+    rack = make_rack(1, "16MiB")
+    with rack.spawn_command("lock", "name", "--", sys.executable, "-c", source) as holder:
+        assert holder.stdout.readline() == b"\n"
+        for pid in (get_supervisor_pid(holder), holder.pid):
+            os.kill(pid, signal.SIGRTMIN)
+        holder.send_signal(signal.SIGRTMIN + 1)
+        signal_count = int(holder.stdout.read())
+    assert signal_count >= 1
+    expect_promise(signal_count == 1, f"the command received {signal_count} signals")
+
+
+@mark_known_issue("Outside a unit, a changed node.id looks like a second node of the machine.")
+def test_changed_node_id_becomes_the_default_outside_a_unit(create_rack, tmp_path):
+    rack, config_path = create_rack(), tmp_path / "rackpool.toml"
+    rack.run_command("pool", "--detach", listen="127.0.0.1:0", nodes=2, pool_size="32MiB")
+    config_path.write_text("[node]\nid = 0\n")
+    rack.run_command("node", "--detach", config=config_path)
+    rack.run_command("leave")
+    config_path.write_text("[node]\nid = 1\n")
+    rack.run_command("node", "--detach", config=config_path)
+    rack.put_value("key", b"saved", node=1)
+    result = rack.run_command("get", "key", check=False)
+    expect_promise(result.stdout == b"saved", result.stderr)
+
+
+@pytest.mark.deadline
+@pytest.mark.skipif(IS_SANITIZED, reason="the client cannot load a sanitized library")
+@mark_known_issue("An ending thread waits for at most 3 s.", strict=False)
+def test_thread_frees_no_openssl_state_during_a_slow_cleanup(make_rack, tmp_path):
+    rack, program = make_rack(1, "16MiB", transport="tcp"), tmp_path / "client"
+    subprocess.run(["cc", "-o", program, "-I", SOURCE_DIRECTORY / "include",
+                    SOURCE_DIRECTORY / "tests/system/data/end_thread_during_openssl_cleanup.c",
+                    "-DCLEANUP_DURATION_MS=4000", "-pthread", "-ldl", "-lcrypto"], check=True)
+    exit_code = run_with_timeout([program, LIBRARY, rack.directory], 30)
+    assert exit_code in (0, 2)
+    expect_promise(exit_code == 0, "a thread freed OpenSSL's memory during the cleanup")
