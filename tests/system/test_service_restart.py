@@ -7,10 +7,12 @@ import pytest
 
 from rack_driver import (EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY, needs_root,
                          wait_until)
+from stored_files import Machine
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
 from test_full_file_system import limit_free_space
 
-UNIT = (SOURCE_DIRECTORY / "packaging/systemd/rackpool.service").read_text()
+UNIT_DIRECTORY = SOURCE_DIRECTORY / "packaging/systemd"
+UNIT = (UNIT_DIRECTORY / "rackpool.service").read_text()
 
 
 def run_unit_commands(rack, directive_pattern, settings, allows_failure=False):
@@ -55,6 +57,34 @@ def test_start_after_a_reboot_creates_a_new_pool(make_rack):
     rack.run_command("down", "--keep-pool")
     rack.start_nodes(1, pool_size="64MiB")
     assert rack.run_command("get", "key", check=False).returncode == EXIT_NOT_FOUND
+
+
+@needs_root
+@pytest.mark.parametrize("unit_name, stop_arguments", [
+    ("rackpool.service", ["down", "--keep-pool", "--reap-timeout=0"]),
+    ("rackpool-node.service", ["leave"])], ids=["rack", "node"])
+def test_pool_file_opens_after_a_shutdown_that_ends_an_application_last(
+        make_rack, tmp_path, unit_name, stop_arguments):
+    pool_file = tmp_path / "pool"
+    rack = make_rack(1, "16MiB", pool_file=pool_file)
+    rack.put_value("key", b"saved")
+    with rack.spawn_command("import", "-") as application:
+        wait_until(lambda: len(rack.get_status()["nodes"]) == 2)
+        rack.run_command(*stop_arguments)
+        application.kill()
+    unit_text = (UNIT_DIRECTORY / unit_name).read_text()
+    for dependency_name in re.findall(r"(?m)^Wants=.*?(rackpool\S*)", unit_text):
+        dependency_text = (UNIT_DIRECTORY / dependency_name).read_text()
+        assert {"DefaultDependencies=no", "After=local-fs.target", "Conflicts=shutdown.target",
+                "Before=basic.target shutdown.target"} <= set(dependency_text.splitlines())
+        rack.run_command(*re.search("ExecStop=/usr/bin/rackpool (.*)", dependency_text)[1].split())
+    machine = Machine(tmp_path / "machine")
+    rebooted_rack = type(rack)(tmp_path / "rack", machine.program)
+    try:
+        assert rebooted_rack.start_nodes(pool_file=pool_file).get_value("key") == b"saved"
+    finally:
+        rebooted_rack.run_command("down", reap_timeout=0)
+        machine.close()
 
 
 def test_single_machine_service_restarts_after_a_failure():

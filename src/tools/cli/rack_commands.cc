@@ -119,6 +119,14 @@ class LeaveCommand : public Command {
   }
 };
 
+class SyncCommand : public Command {
+ public:
+  Result<int> run_command(const GlobalOptions& options) override {
+    RACKPOOL_TRY(rack::synchronise_rack_pool({options.rack_directory}));
+    return 0;
+  }
+};
+
 class CredentialsCommand : public Command {
  public:
   void add_options(CLI::App& parser) override {
@@ -150,6 +158,8 @@ const CommandRegistration<ProcessCommand<daemon::kNodeScope>> node_registration(
     "node", CommandGroup::rack, "Run only one node, which joins an existing pool");
 const CommandRegistration<LeaveCommand> leave_registration(
     "leave", CommandGroup::rack, "Stop one node without delaying the others");
+const CommandRegistration<SyncCommand> sync_registration(
+    "sync", CommandGroup::rack, "Mark the pool file as stopped cleanly, unless it is in use");
 
 }  // namespace
 }  // namespace rackpool::cli
