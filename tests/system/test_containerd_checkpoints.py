@@ -33,3 +33,15 @@ def test_proxy_refuses_checkpoint_images(cluster):
     assert containerd.run_ctr("images", "list", "-q") == ""
     reference = cluster.registry.push_image("app", add_members(image, annotations={"other": ""}))
     containerd.pull_image(reference, True, "team")
+
+
+def test_proxy_refuses_a_checkpoint_that_only_containerd_selects(cluster):
+    cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="1.7")
+    checkpoint = add_members(build_image([BASE_LAYER]), annotations={ANNOTATION: "app"})
+    # containerd 1.7 selects the first entry, and the proxy has loaded the second.
+    checkpoint.platform["os.features"] = ["feature"]
+    index = build_index([checkpoint, build_image([{"file": b""}])])
+    reference = cluster.registry.push_image("app", index)
+    assert "checkpoint" in expect_rpc_error(grpc.StatusCode.INVALID_ARGUMENT,
+                                            containerd.pull_image, reference, True, "team")

@@ -241,7 +241,7 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
                         {reference.repository, "", digest}, image_id, pull->keychain, tenant)));
     pull = puller_.pull_image(tenant, is_for_namespace, {reference.repository, "", manifest_digest},
                               credentials, context);
-    RACKPOOL_TRY(refuse_on_error(pull->image));
+    RACKPOOL_TRY(refuse_on_error(pull->image.and_then(check_not_checkpoint)));
     if (!pod_namespace.empty()) puller_.prepare_start(*pull);
   }
   RACKPOOL_TRY(tagger_.publish_name(context, name, digest, response.image_ref()));
