@@ -29,7 +29,6 @@ node of its core. A tick of 62 ms would only halve the load, and doubles each gr
 | After, with that fix too | 16 | 4202090526 | Passed |
 | Before | 16 | 4202090526 | Nodes were still fenced after 9 minutes, when I ended the run |
 
-**Cost.** Six more system calls for each renewal in such a pool. A thread of a higher real-time priority that preempts the writer during those
-microseconds delays that renewal until it yields the core.
+**Cost.** Seven more system calls for each renewal in such a pool, and [a watchdog thread](busy-core-stopped-a-renewal.md).
 
 **Tests.** `WriterProcessTest.RenewalOfALargePoolRunsOnTheLeaseThreadsCore`, and the unchanged torture test.

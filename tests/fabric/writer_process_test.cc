@@ -9,7 +9,7 @@
 
 #include "core/base/priority_inheriting_mutex.h"
 #include "core/base/waiting.h"
-#include "core/fabric/mapped/core_affinity_scope.h"
+#include "core/fabric/mapped/core_sharing.h"
 #include "core/fabric/mapped/writer_protocol.h"
 #include "core/fabric/sanitizers.h"
 #include "fabric/child_process.h"
@@ -270,8 +270,8 @@ TEST_F(WriterProcessTest, RenewalOfALargePoolRunsOnTheLeaseThreadsCore) {
   runtime_
       .start_thread("lease", ThreadPriority::lease,
                     [&] {
-                      if (!has_real_time_priority() || sched_getscheduler(writer_id) != SCHED_RR)
-                        return;
+                      if (sched_getscheduler(writer_id) != SCHED_RR) return;
+                      while (!has_real_time_priority()) std::this_thread::yield();
                       for (int core_index = 0; request_count < 20;
                            core_index = (core_index + 1) % CPU_SETSIZE) {
                         if (!CPU_ISSET(core_index, &expected_cores)) continue;
@@ -291,6 +291,30 @@ TEST_F(WriterProcessTest, RenewalOfALargePoolRunsOnTheLeaseThreadsCore) {
   if (request_count == 0) GTEST_SKIP() << "real-time priority needs CAP_SYS_NICE";
   // A writer that blocks in a page fault can resume on another core.
   EXPECT_GE(same_core_count, 15);
+}
+
+TEST_F(WriterProcessTest, PreemptedRenewalContinuesOnAnotherCore) {
+  const TestPort port(*fabric_, runtime_, 0);
+  const cpu_set_t cores = get_affinity(0);
+  if (CPU_COUNT(&cores) < 2 || sched_getscheduler(get_writer_id(0)) != SCHED_RR)
+    GTEST_SKIP() << "the test needs two cores and CAP_SYS_NICE";
+  writer::CoreSharing core_sharing(get_writer_id(0));
+  std::atomic<bool> has_resumed = false;
+  const auto occupy_core = [&] {
+    const TimePoint deadline = runtime_.get_time() + 3s;
+    while (!has_resumed && runtime_.get_time() < deadline) {
+    }
+    EXPECT_TRUE(has_resumed);
+  };
+  const auto lease_thread = runtime_.start_thread("lease", ThreadPriority::lease, [&] {
+    while (!has_real_time_priority()) std::this_thread::yield();
+    core_sharing.run_on_current_core([&] {
+      // It inherits this thread's only core.
+      const auto thread =
+          runtime_.start_thread("busy", ThreadPriority::mailbox_server, occupy_core);
+      has_resumed = true;
+    });
+  });
 }
 
 }  // namespace

@@ -7,8 +7,9 @@
 #include <mutex>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "core/base/runtime.h"
-#include "core/fabric/mapped/core_affinity_scope.h"
+#include "core/fabric/mapped/core_sharing.h"
 #include "core/fabric/mapped/writer_launcher.h"
 
 namespace rackpool {
@@ -23,8 +24,7 @@ constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 10'000'000};
 constexpr Duration kDetachedTimeout = 200ms;
 // A killed process may be blocked in a page fault, but executes no further instruction.
 constexpr Duration kExitTimeout = 2s;
-// A smaller pool never restricts its lease threads to one core, where a thread of a higher priority
-// could delay a renewal that it preempts.
+// The renewals of a smaller pool do not need CoreSharing and its thread.
 constexpr std::uint64_t kMinCoreSharingPortCount = 128;
 
 // The data slot that the calling thread tries first, in any channel.
@@ -72,8 +72,19 @@ class WriterProcess final : public PoolWriter {
         incarnation_(incarnation),
         timeout_(timeout) {}
 
+  [[nodiscard]] Status start_core_sharing() {
+    return catch_exceptions([this] {
+      core_sharing_ = std::make_unique<CoreSharing>(process_.get_thread_id(kLeaseQueue));
+    });
+  }
+
   ~WriterProcess() override {
-    if (mapping_->is_in_this_process()) stop_process();
+    if (mapping_->is_in_this_process()) {
+      stop_process();
+    } else {
+      // A child of `fork` cannot join the thread.
+      std::ignore = core_sharing_.release();
+    }
   }
 
   [[nodiscard]] PoolMapping& get_mapping() const override { return *mapping_; }
@@ -156,6 +167,7 @@ class WriterProcess final : public PoolWriter {
 
   void release_file() override {
     handle_failure();
+    if (core_sharing_) core_sharing_->stop_watchdog();
     stop_process();
     mapping_->release_file();
   }
@@ -268,8 +280,7 @@ class WriterProcess final : public PoolWriter {
     slot.command_count = commands.size();
     slot.checksum = checksum;
     slot.state.store(request_state);
-    if (queue.is_writer_sleeping.load() != 0)
-      should_share_core(index) ? wake_writer_on_current_core(queue) : wake_writer(queue);
+    if (queue.is_writer_sleeping.load() != 0) wake_writer_for_request(index);
 
     const auto has_response = [&] { return slot.state.load() != request_state; };
     const auto sleep_until_response = [&] { wait_for_response(index, request_state); };
@@ -286,21 +297,15 @@ class WriterProcess final : public PoolWriter {
     wake_waiter(queue.is_writer_sleeping);
   }
 
-  // Linux wakes a real-time thread on another core, and then rebalances the cores. For the renewals
-  // of 1,000 nodes, those interrupts can saturate a virtual machine. Only the holder of slot 0
-  // changes the writer's affinity, so that it also restores the original one.
-  [[nodiscard]] bool should_share_core(SlotIndex index) const {
-    return index.queue == kLeaseQueue && index.slot == 0 &&
-           device_.get_geometry().port_count >= kMinCoreSharingPortCount && is_lease_thread() &&
-           has_real_time_priority();
-  }
-
-  // The writer has the higher priority, so it responds or blocks before the scopes end.
-  void wake_writer_on_current_core(Queue& queue) {
-    const int core_index = sched_getcpu();
-    const CoreAffinityScope caller_scope(0, core_index);
-    const CoreAffinityScope writer_scope(process_.get_thread_id(kLeaseQueue), core_index);
-    wake_writer(queue);
+  void wake_writer_for_request(SlotIndex index) {
+    Queue& queue = channel_->queues[index.queue];
+    // The mutex of slot 0 also guards `core_sharing_`.
+    if (core_sharing_ && index.queue == kLeaseQueue && index.slot == 0 && is_lease_thread() &&
+        has_real_time_priority()) {
+      core_sharing_->run_on_current_core([&] { wake_writer(queue); });
+    } else {
+      wake_writer(queue);
+    }
   }
 
   // Returns when the slot's state has changed, or when no response can be expected. The durations
@@ -370,6 +375,7 @@ class WriterProcess final : public PoolWriter {
   std::atomic<Incarnation> issuer_{Incarnation::none};
   std::atomic<bool> has_failed_{false};
   std::array<std::array<SlotOwner, kSlotsPerQueue>, kQueueCount> owners_;
+  std::unique_ptr<CoreSharing> core_sharing_;
 };
 
 // The witness is named after the lineage, which the first node of a new pool chooses.
@@ -411,6 +417,8 @@ Result<std::unique_ptr<PoolWriter>> start_writer_process(const PoolFile& file,
       }));
   auto pool_writer = std::make_unique<WriterProcess>(std::move(mapping), std::move(channel),
                                                      std::move(process), incarnation, timeout);
+  if (file.get_geometry().port_count >= kMinCoreSharingPortCount)
+    RACKPOOL_TRY(pool_writer->start_core_sharing());
   const bool is_first_writer = ProgressWitness::is_unchanged_since_persisted(file);
   pool_writer->record_progress();
   if (is_first_writer) RACKPOOL_TRY(ProgressWitness::persist_progress(file));
