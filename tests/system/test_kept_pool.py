@@ -3,7 +3,7 @@
 import os
 import subprocess
 import zlib
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -114,6 +114,38 @@ def test_root_synchronises_the_pool_file_of_a_users_crashed_rack(unprivileged_ra
     finally:
         rebooted_rack.run_command("down", reap_timeout=0)
         rebooted_machine.close()
+
+
+def test_root_without_cap_setgid_stops_its_pool_file_of_another_group(create_rack, tmp_path):
+    rack, pool_file = create_rack(), tmp_path / "pool"
+    save_value(rack, transport="file", pool_file=pool_file)
+    os.chown(pool_file, 0, 2000)
+    rack.run_command("fault", "kill", "--node=0")
+    subprocess.run(["setpriv", "--bounding-set=-setgid", "--inh-caps=-setgid", RACKPOOL, "--rack",
+                    rack.directory, "down", "--keep-pool", "--reap-timeout=0"], check=True)
+    with closing(Machine(tmp_path / "rebooted")) as rebooted_machine:
+        assert Rack(rack.directory, rebooted_machine.program).run_command("list").stdout == b"key\n"
+
+
+@pytest.mark.parametrize("is_in_group_database", [True, pytest.param(False, marks=pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="Root takes a user's groups from the database."))])
+def test_root_synchronises_a_pool_file_in_a_supplementary_groups_directory(
+        unprivileged_rack, tmp_path, is_in_group_database):
+    rack, machine = unprivileged_rack
+    program = rack.directory.with_name("run-unprivileged")
+    program.write_text(program.read_text().replace("--clear-groups", "--groups=2000"))
+    directory = rack.directory.with_name("shared")
+    run_shell(f"install -d -m 770 -g 2000 {directory}")
+    if is_in_group_database:
+        (tmp_path / "group").write_text("shared:x:2000:nobody\n")
+        run_shell(f"nsenter --mount --target={machine.process.pid} "
+                  f"mount --bind {tmp_path}/group /etc/group")
+    save_value(rack, transport="file", pool_file=directory / "pool")
+    rack.run_command("fault", "kill", "--node=0")
+    run_as_root(rack, machine, "down", "--keep-pool", "--reap-timeout=0").check_returncode()
+    with closing(Machine(tmp_path / "rebooted", program=program)) as rebooted_machine:
+        result = Rack(rack.directory, rebooted_machine.program).run_command("list", check=False)
+    assert result.stdout == b"key\n", result.stderr
 
 
 def test_root_reports_and_repeats_the_failed_writes_of_a_users_pool_file(unprivileged_rack):

@@ -1,7 +1,9 @@
 #include "tools/rack/memory_pool.h"
 
 #include <fcntl.h>
+#include <grp.h>
 #include <linux/magic.h>
+#include <pwd.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -166,6 +168,15 @@ bool can_move_pool(const fs::path& rack_directory) {
          (status.st_uid == ::geteuid() || ::geteuid() == 0);
 }
 
+// Returns false and changes nothing if `user_id` has no account or setgroups is not permitted.
+bool set_supplementary_groups(uid_t user_id) {
+  std::vector<char> buffer(16384);
+  passwd account = {};
+  passwd* result = nullptr;
+  return ::getpwuid_r(user_id, &account, buffer.data(), buffer.size(), &result) == 0 &&
+         result != nullptr && ::initgroups(account.pw_name, account.pw_gid) == 0;
+}
+
 // `target` is the next target of the link `pool`. Either that or the current one is `memory_path`.
 Status move_pool(const fs::path& rack_directory, const fs::path& target,
                  const fs::path& memory_path) {
@@ -226,13 +237,21 @@ bool is_pool_moved_to_disk(const fs::path& rack_directory) {
 Status run_as_file_owner(const fs::path& path, const std::function<Status()>& function) {
   if (::geteuid() != 0) return function();
   struct stat file_status = {};
+  if (::stat(path.c_str(), &file_status) != 0)
+    return make_system_error(concatenate("cannot read the owner of ", path.native()));
+  if (file_status.st_uid == 0) return function();
   const gid_t group_id = ::getegid();
-  const bool is_owner = ::stat(path.c_str(), &file_status) == 0 &&
-                        ::setegid(file_status.st_gid) == 0 && ::seteuid(file_status.st_uid) == 0;
+  std::vector<gid_t> group_ids(std::max(::getgroups(0, nullptr), 0));
+  const bool has_changed_groups =
+      ::getgroups(static_cast<int>(group_ids.size()), group_ids.data()) >= 0 &&
+      set_supplementary_groups(file_status.st_uid);
+  const bool is_owner = ::setegid(file_status.st_gid) == 0 && ::seteuid(file_status.st_uid) == 0;
   Status status = is_owner ? catch_exceptions(function)
                            : make_system_error("cannot switch to the user id of the pool's owner");
-  if (::seteuid(0) != 0 || ::setegid(group_id) != 0)
+  if (::seteuid(0) != 0 || ::setegid(group_id) != 0 ||
+      (has_changed_groups && ::setgroups(group_ids.size(), group_ids.data()) != 0)) {
     return make_system_error("cannot restore the effective user and group ids");
+  }
   return status;
 }
 
