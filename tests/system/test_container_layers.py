@@ -86,3 +86,19 @@ def test_volume_whose_path_ends_as_the_hosts_survives_remove(make_rack, registry
     rack.run_command("remove", model)
     assert container.communicate(b"\n")[0] == b"text"
     wait_until(lambda: not root.exists())
+
+
+def test_volume_inside_another_volume_survives_remove(make_rack, registry):
+    rack = make_rack(nodes=1)
+    model = registry.push_image("model", build_image([{"data": b"text"}]))
+    root = rack.mount_image(model)
+    # The outer volume must be on the file system that contains `root`.
+    outer_directory = rack.directory.with_name(rack.directory.name + "-volume")
+    outer_directory.mkdir()
+    container = rack.spawn_command(
+        "run", f"--volume={outer_directory}:/host", f"--volume={root}:/host{root}",
+        push_shell_image(registry), "--", "sh", "-c", f"echo; read line; cat /host{root}/data")
+    assert container.stdout.readline() == b"\n"
+    rack.run_command("remove", model)
+    assert container.communicate(b"\n")[0] == b"text"
+    wait_until(lambda: not root.exists())

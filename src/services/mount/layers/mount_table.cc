@@ -65,9 +65,9 @@ std::set<std::uint64_t> list_overlaid_trees(const fs::path& directory) {
 bool has_bind_mount_of_root(const TreeLayout& tree) {
   const fs::path marker = fs::path(kLayersName) / tree.get_marker_name();
   // A namespace can have a copy of all the host's mounts, which is no use of the tree. A volume
-  // with the same suffix differs from a copy in the file system that holds its mount point.
+  // with the same suffix differs from a copy in the directory that is its mount point.
   const std::string root_suffix = concatenate('/', kRootsName, '/', tree.name);
-  const auto host_devices = list_parent_devices("/proc/self", root_suffix);
+  const auto host_locations = list_mount_point_locations("/proc/self", root_suffix);
   const auto is_volume = [&](const fs::path& process_directory, const MountEntry& mount) {
     if (!mount.mount_point.ends_with(root_suffix)) return true;
     // The layer namespace has the original mount, on the tmpfs of `create_mount_namespaces`.
@@ -75,9 +75,9 @@ bool has_bind_mount_of_root(const TreeLayout& tree) {
         read_root_mount(process_directory).get_option("mode") == "700") {
       return false;
     }
-    return !host_devices.empty() &&
-           !std::ranges::includes(host_devices,
-                                  list_parent_devices(process_directory, root_suffix));
+    return !host_locations.empty() &&
+           !std::ranges::includes(host_locations,
+                                  list_mount_point_locations(process_directory, root_suffix));
   };
   std::error_code error;
   std::set<fs::path> namespace_names;

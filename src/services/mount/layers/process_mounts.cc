@@ -95,22 +95,34 @@ std::vector<MountEntry> read_open_file_mounts(const std::filesystem::path& proce
   return mounts;
 }
 
-std::set<std::string> list_parent_devices(const std::filesystem::path& process_directory,
-                                          const std::string& suffix) {
-  std::map<std::string, std::string> devices_by_id;
-  std::vector<std::string> parent_ids;
+std::set<std::string> list_mount_point_locations(const std::filesystem::path& process_directory,
+                                                 const std::string& suffix) {
+  struct Mount {
+    std::string parent_id;
+    std::string device;
+    std::string root;
+    std::string mount_point;
+  };
+  std::map<std::string, Mount> mounts_by_id;
   std::ifstream table(process_directory / "mountinfo");
-  for (std::string line, id, parent_id, root, mount_point; std::getline(table, line);) {
+  for (std::string line, id; std::getline(table, line);) {
     std::istringstream fields(line);
-    fields >> id >> parent_id;
-    fields >> devices_by_id[id] >> root >> mount_point;
-    if (mount_point.ends_with(suffix)) parent_ids.push_back(parent_id);
+    fields >> id;
+    Mount& mount = mounts_by_id[id];
+    fields >> mount.parent_id >> mount.device >> mount.root >> mount.mount_point;
+    if (mount.root == "/") mount.root.clear();
+    if (mount.mount_point == "/") mount.mount_point.clear();
   }
-  std::set<std::string> devices;
-  for (const std::string& id : parent_ids) {
-    if (devices_by_id.contains(id)) devices.insert(devices_by_id[id]);
+  std::set<std::string> locations;
+  for (const auto& [id, mount] : mounts_by_id) {
+    if (!mount.mount_point.ends_with(suffix) || !mounts_by_id.contains(mount.parent_id)) continue;
+    const Mount& parent = mounts_by_id.at(mount.parent_id);
+    // A rename during the read can make two lines inconsistent.
+    const std::size_t prefix_length =
+        mount.mount_point.starts_with(parent.mount_point) ? parent.mount_point.size() : 0;
+    locations.insert(parent.device + parent.root + mount.mount_point.substr(prefix_length));
   }
-  return devices;
+  return locations;
 }
 
 }  // namespace rackpool::mount

@@ -30,8 +30,9 @@ struct MountEntry {
 // Returns the mounts of the first 1,024 descriptors that are open files, with only `options` set.
 [[nodiscard]] std::vector<MountEntry> read_open_file_mounts(
     const std::filesystem::path& process_directory);
-// Returns the device numbers of the parents of the mounts whose mount point ends with `suffix`.
-[[nodiscard]] std::set<std::string> list_parent_devices(
+// For each mount point that ends with `suffix`, returns the device number of the file system that
+// contains it, followed by its path within that file system.
+[[nodiscard]] std::set<std::string> list_mount_point_locations(
     const std::filesystem::path& process_directory, const std::string& suffix);
 
 }  // namespace rackpool::mount
