@@ -4,6 +4,7 @@ import json
 from dataclasses import replace
 
 import grpc
+import pytest
 
 from containerd_fixtures import BASE_LAYER, expect_rpc_error, start_cluster  # noqa: F401
 from image_builder import build_image, build_index
@@ -45,3 +46,16 @@ def test_proxy_refuses_a_checkpoint_that_only_containerd_selects(cluster):
     reference = cluster.registry.push_image("app", index)
     assert "checkpoint" in expect_rpc_error(grpc.StatusCode.INVALID_ARGUMENT,
                                             containerd.pull_image, reference, True, "team")
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True,
+                   reason="The proxy identifies containerd's manifest by its configuration.")
+def test_proxy_refuses_a_checkpoint_with_a_shared_configuration(cluster):
+    cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="1.7")
+    image = build_image([BASE_LAYER])
+    checkpoint = replace(add_members(image, annotations={ANNOTATION: "app"}),
+                         platform={**image.platform, "os.features": ["feature"]})
+    reference = cluster.registry.push_image("app", build_index([checkpoint, image]))
+    with pytest.raises(grpc.RpcError, match="checkpoint"):
+        containerd.pull_image(reference, True, "team")
