@@ -13,5 +13,5 @@ any other until the node's next start or `down`.
 
 **Tests.** `tests/system/test_layer_unmounts.py`. The failed rename of an expired copy has no test.
 
-**Cost.** While the file system refuses every rename, `down` fails if a layer or root is mounted, and so does a node's start that must remove
+**Cost.** While the file system refuses every rename, a node's start fails if it must remove
 a lost mount or an unused id-mapped one.

@@ -26,8 +26,10 @@ FULL_DISK_SOURCE = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 int renameat(int source_directory, const char* source, int target_directory, const char* target) {
+  // A new mount is renamed relative to its subdirectory.
+  const char* fault_path = fnmatch("*.new", source, 0) == 0 ? "../fault" : "fault";
   const int file = fnmatch(getenv("FAULT_PATTERN"), target, 0) != 0
-                       ? -1 : openat(target_directory, "fault", O_WRONLY | O_APPEND);
+                       ? -1 : openat(target_directory, fault_path, O_WRONLY | O_APPEND);
   if (file < 0)
     return syscall(SYS_renameat2, source_directory, source, target_directory, target, 0);
   write(file, "1", 1);
@@ -96,3 +98,38 @@ def test_node_starts_beside_an_unused_mount_that_it_cannot_rename(make_rack, reg
         fault_file.unlink()
     rack.inject_fault("restart", 0)
     assert str(unused_root) not in list_host_mounts(rack)
+
+
+def test_down_removes_the_mounts_that_it_cannot_rename(make_rack, registry, tmp_path, monkeypatch):
+    preload_library(FULL_DISK_SOURCE, tmp_path, monkeypatch)
+    monkeypatch.setenv("FAULT_PATTERN", "*.old")
+    rack = make_rack(nodes=1)
+    rack.mount_image(registry.push_image("data", build_image([{"data": b"text"}])))
+    snapshots = Snapshots(rack)
+    with snapshots.channel:
+        snapshots.get_mount("View", "view", unpack_image(snapshots, registry, {"file": b""}))
+    fault_file = rack.directory / "nodes/0/mount/fault"
+    fault_file.touch()
+    try:
+        rack.run_command("down", reap_timeout=0)
+    finally:
+        fault_file.unlink(missing_ok=True)
+    assert not list_host_mounts(rack)
+
+
+def test_mount_path_returns_when_the_disk_has_space(make_rack, registry, tmp_path, monkeypatch):
+    preload_library(FULL_DISK_SOURCE, tmp_path, monkeypatch)
+    monkeypatch.setenv("FAULT_PATTERN", "*[0-9]")
+    rack = make_rack(nodes=1)
+    root = rack.mount_image(registry.push_image("data", build_image([{"data": b"text"}])))
+    kill_node_and_keeper(rack)
+    fault_file = rack.directory / "nodes/0/mount/fault"
+    fault_file.touch()
+    try:
+        rack.inject_fault("restart", 0)
+        wait_until(lambda: "cannot mount tree" in rack.read_log(0))
+        assert not root.exists()
+    finally:
+        fault_file.unlink()
+    wait_until(root.exists)
+    assert (root / "data").read_bytes() == b"text"

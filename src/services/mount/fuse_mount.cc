@@ -56,7 +56,7 @@ Status FuseMount::ensure_serving() {
   channel_.reset();
   keeper_ = {};
   options_.on_lost_mount();
-  RACKPOOL_TRY(remove_mount(options_.directory));
+  RACKPOOL_TRY(remove_mount(options_.directory, /*requires_rename=*/true));
   options_.on_removed_mount();
   RACKPOOL_TRY(empty_layer_namespace(namespaces_.layers));
   return create_mount();

@@ -490,7 +490,10 @@ class MountServer::State {
     const auto& [key, attachment] = *entry;
     if (!store_.has_owner(key.tenant, key.chain_id, Owner::mount_command)) return;
     Status status = mount_checked_layers(key, attachment);
-    if (status) status = copy_root_to_host(attachment);
+    if (status) {
+      status = copy_root_to_host(attachment);
+      if (!status) uncopied_root_keys_.insert(key);
+    }
     if (!status) {
       spdlog::error("cannot mount tree {}: {}", attachment.layout.name, status.error().describe());
     }
@@ -636,8 +639,15 @@ class MountServer::State {
         continue;
       }
       key = entry->first;
+      const bool needs_root_copy = uncopied_root_keys_.erase(key) != 0;
       close_tree_if_unused(entry);
       if (!attachments_.contains(key)) continue;
+      // After a lost mount, `start_serving` restores every root.
+      if (needs_root_copy && mount_.is_serving() &&
+          store_.has_owner(key.tenant, key.chain_id, Owner::mount_command) &&
+          !copy_root_to_host(attachment)) {
+        uncopied_root_keys_.insert(key);
+      }
       if (retained_keys_.contains(key)) host_layers_.record_uses(attachment.get_layer_names());
       attachment.tree->chain.set_idle(
           !attachment.has_container &&
@@ -684,6 +694,8 @@ class MountServer::State {
   std::map<std::uint64_t, std::vector<LayerEntry>> kept_layers_;
   // By tree number. They keep the image records of containers on `kept_layers_`.
   std::map<std::uint64_t, std::shared_ptr<const void>> chain_holds_;
+  // The trees whose root `restore_root` could not copy to the host. `maintain_trees` retries them.
+  std::set<TreeKey> uncopied_root_keys_;
   // From `retain_host_layers`.
   std::set<TreeKey> retained_keys_;
   // Above the sequence number of every tree and layer that this server has had.

@@ -192,7 +192,7 @@ Status unmask_fuse_mount(const fs::path& directory) {
   return {};
 }
 
-Status remove_mount(const fs::path& directory) {
+Status remove_mount(const fs::path& directory, bool requires_rename) {
   if (::access(directory.c_str(), F_OK) != 0) return {};
   resume_keeper(open_socket(directory / kKeeperSocketName, ::connect));
   RACKPOOL_ASSIGN(mount, connect_to_keeper(directory));
@@ -207,8 +207,11 @@ Status remove_mount(const fs::path& directory) {
   if (std::vector<std::string> paths = list_mount_points(directory); !paths.empty()) {
     // Only a mounted path needs the namespace.
     const auto namespaces = create_mount_namespaces(directory).value_or(MountNamespaces{});
-    RACKPOOL_TRY(remove_host_mount_points(directory, std::move(paths), namespaces.empty,
-                                          detach_mount_points));
+    Status status = remove_host_mount_points(directory, std::move(paths), namespaces.empty,
+                                             detach_mount_points);
+    if (!status && !requires_rename && namespaces.empty)
+      status = unlink_host_mount_points(directory, namespaces.empty);
+    if (!status) return status;
   }
   return mount ? empty_layer_namespace(mount->namespaces.layers) : Status{};
 }

@@ -79,7 +79,9 @@ void mask_fuse_mount(const std::filesystem::path& directory);
 [[nodiscard]] Status unmask_fuse_mount(const std::filesystem::path& directory);
 
 // Ends the keeper and unmounts everything. No server may be running. Every uncached read of a
-// layer fails from then on.
-[[nodiscard]] Status remove_mount(const std::filesystem::path& directory);
+// layer fails from then on. With `requires_rename`, a mount point that cannot be renamed stays
+// mounted and the call fails.
+[[nodiscard]] Status remove_mount(const std::filesystem::path& directory,
+                                  bool requires_rename = false);
 
 }  // namespace rackpool::mount

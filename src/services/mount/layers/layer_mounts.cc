@@ -247,9 +247,10 @@ Status remove_mount_points(const fs::path& directory, std::span<const std::strin
 
 // Dropping the last reference to a DAX mount waits uninterruptibly for any page that a container's
 // pipe references. So a child holds those references, and this process only detaches the mounts.
-Status detach_mount_points(const fs::path& directory, std::span<const std::string> paths) {
+static Status run_with_mount_holder(const fs::path& directory, std::span<const std::string> paths,
+                                    const std::function<Status()>& remove_paths) {
   const auto dax_devices = DeviceMapper::open_all().and_then(&DeviceMapper::list_devices);
-  if (!dax_devices || dax_devices->empty()) return remove_mount_points(directory, paths);
+  if (!dax_devices || dax_devices->empty()) return remove_paths();
   std::array<int, 2> pipe_ends{};
   if (::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error("create a pipe");
   raise_descriptor_limit();
@@ -263,11 +264,30 @@ Status detach_mount_points(const fs::path& directory, std::span<const std::strin
   }
   Status status = holder_pid < 0 ? make_system_error("start a process to unmount") : Status{};
   std::ranges::for_each(descriptors, ::close);
-  if (status) status = remove_mount_points(directory, paths);
+  if (status) status = remove_paths();
   ::close(pipe_ends[1]);
   if (holder_pid > 0 && wait_until_readable(open_process(holder_pid), kHolderExitTimeout))
     ::waitpid(holder_pid, nullptr, 0);
   return status;
+}
+
+Status detach_mount_points(const fs::path& directory, std::span<const std::string> paths) {
+  return run_with_mount_holder(directory, paths,
+                               [&] { return remove_mount_points(directory, paths); });
+}
+
+Status unlink_host_mount_points(const fs::path& directory, const FileDescriptor& other_namespace) {
+  const std::vector<std::string> paths = list_mount_points(directory);
+  const FileDescriptor parent(::open(directory.c_str(), O_PATH | O_CLOEXEC));
+  const auto unlink_paths = [&]() -> Status {
+    for (const std::string& path : paths) {
+      if (::unlinkat(parent.get(), path.c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT)
+        return make_system_error(concatenate("remove the mount point ", directory / path));
+    }
+    return {};
+  };
+  return run_with_mount_holder(directory, paths,
+                               [&] { return run_in_namespace(other_namespace, unlink_paths); });
 }
 
 Status empty_layer_namespace(const FileDescriptor& layer_namespace) {

@@ -65,6 +65,11 @@ inline constexpr const char* kOldMountSuffix = ".old";
                                               const FileDescriptor& other_namespace,
                                               decltype(remove_mount_points)& remove_paths);
 
+// Removes the mount points of all layers and roots from `other_namespace`, which detaches their
+// mounts. It needs no rename, and so no free space.
+[[nodiscard]] Status unlink_host_mount_points(const std::filesystem::path& directory,
+                                              const FileDescriptor& other_namespace);
+
 // Detaches all layers and roots in `layer_namespace`, if that is open.
 [[nodiscard]] Status empty_layer_namespace(const FileDescriptor& layer_namespace);
 
