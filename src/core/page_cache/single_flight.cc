@@ -21,6 +21,8 @@ constexpr Duration kMinPollInterval = 200us;
 constexpr Duration kMaxPollInterval = 250ms;
 // Bounds a node to about 500 polls a second, however many loads it waits for.
 constexpr Duration kPollIntervalPerWatch = 2ms;
+// An acquisition changes the lock entry, and then the report count once.
+constexpr std::uint64_t kChangeCountPerAcquisition = 2;
 
 // The outcome is `acquired`, `held`, `table_full`, or `contended` after several attempts. In a full
 // table, the holder of one word that the name could use stands in for a holder of the name, so that
@@ -111,6 +113,7 @@ struct detail::LoadWaiterState {
       return true;
     }
     if (watch && (watch->entry != entry || watch->has_ended != 0)) watch.reset();
+    if (!watch) progress_change_count = 0;
     other_watch_count = member.load_monitor.get_watch_count();
     if (watch && other_watch_count != 0) --other_watch_count;
     if (!watch && attempt.outcome == Outcome::held) {
@@ -119,7 +122,10 @@ struct detail::LoadWaiterState {
     const TimePoint now = member.runtime.get_time();
     const std::uint64_t word = member.port.load_word(get_progress_offset(member.layout, entry));
     const std::pair current(entry, std::bit_cast<LoadProgress>(word).report_count);
-    if (std::exchange(progress, current) != current) progress_time = now;
+    if (std::exchange(progress, current) != current) {
+      progress_time = now;
+      has_new_report = ++progress_change_count > kChangeCountPerAcquisition;
+    }
     stall_duration = now - progress_time;
     if (RACKPOOL_MUTANT(skip_load_takeover)) return false;
     return stall_duration >= stall_timeout;
@@ -144,6 +150,9 @@ struct detail::LoadWaiterState {
   std::pair<LockEntry, std::uint16_t> progress;
   TimePoint progress_time;
   Duration stall_duration{};
+  // Of `progress`, since `watch` was created.
+  std::uint64_t progress_change_count = 0;
+  bool has_new_report = false;
   // Of the monitor of `own_incarnation`. Null while the lock table is full.
   std::shared_ptr<LoadMonitor::Watch> watch;
   Incarnation own_incarnation = Incarnation::none;
@@ -173,6 +182,8 @@ Status run_single_flight(const SessionRunner& run_in_session, const SingleFlight
   RACKPOOL_ASSERT(runtime != nullptr);
   const TimePoint start_time = runtime->get_time();
   while (!lock) {
+    if (std::exchange(waiter.has_new_report, false) && flight.on_holder_progress)
+      flight.on_holder_progress();
     if (flight.on_wait) RACKPOOL_TRY(flight.on_wait(waiter.stall_duration));
     const Duration wait_duration = runtime->get_time() - start_time;
     if (wait_duration >= flight.timeout) break;

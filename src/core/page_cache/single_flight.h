@@ -22,6 +22,9 @@ struct SingleFlight {
   std::function<Status(Duration stall_duration)> on_wait;
   // Whether `is_loaded` can become true long before the other load ends. If not, polls are rare.
   bool has_partial_results = true;
+  // Called after a poll that finds a new progress report of the same holder. Unlike for
+  // `stall_duration`, an acquisition of the lock does not count. Optional.
+  std::function<void()> on_holder_progress;
 };
 
 // Runs `load` under the load lock of `key`, unless `is_loaded` returns true first. It holds no

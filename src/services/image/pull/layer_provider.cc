@@ -260,7 +260,7 @@ Status LayerProvider::use_source(Job& job, const registry::Repository& source, D
 Status LayerProvider::run_load(const ImageLayer& layer,
                                const std::function<Result<bool>()>& is_loaded,
                                const std::function<Status(const LoadPermits&)>& load,
-                               Duration timeout) {
+                               Duration timeout, const std::function<void()>& on_holder_progress) {
   std::unique_ptr<LoadLimiter::Permit> permit;
   std::optional<TimePoint> congestion_start_time;
   while (true) {
@@ -278,7 +278,10 @@ Status LayerProvider::run_load(const ImageLayer& layer,
          .load = load_with_permit,
          .stall_timeout = context_.options.stall_timeout,
          .timeout = permit ? Duration::zero() : timeout,
-         .stop_token = stop_source_.get_token()});
+         .stop_token = stop_source_.get_token(),
+         // Rare polls would look like stalls to `on_holder_progress`.
+         .has_partial_results = on_holder_progress != nullptr,
+         .on_holder_progress = on_holder_progress});
     if (lacks_permit) {
       permit = context_.load_limiter.wait_for_permit(record_.tenant, stop_source_.get_token());
       if (!permit) RACKPOOL_TRY(check_queue_timeout(congestion_start_time));
@@ -329,7 +332,8 @@ Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,
   };
   RACKPOOL_ASSIGN(is_found, add_layer_to_error(layer, find_table()));
   if (!is_found) {
-    RACKPOOL_TRY(add_layer_to_error(layer, run_load(layer, find_table, load, Duration::max())));
+    RACKPOOL_TRY(
+        add_layer_to_error(layer, run_load(layer, find_table, load, Duration::max(), on_download)));
   }
   return get_checked(opened);
 }

@@ -43,7 +43,8 @@ class LayerProvider {
   // Fails with `unavailable` if no load can begin for long while the link to the pool is congested.
   [[nodiscard]] Result<ProvidedLayers> provide_layers(const ProgressCallback& on_progress);
   // Returns the table from disk or from the pool, and loads the layer again if both have lost it.
-  // That load calls `on_download`, if it is set, for each piece of the blob.
+  // That load calls `on_download`, if it is set, for each piece of the blob. A wait for another
+  // load calls it whenever that one has made progress.
   // `may_use_memory` is as for `find_layer_table`.
   [[nodiscard]] Result<OpenLayer> open_layer(const ImageLayer& layer,
                                              const std::function<void()>& on_download = {},
@@ -80,7 +81,8 @@ class LayerProvider {
   [[nodiscard]] Status run_load(const ImageLayer& layer,
                                 const std::function<Result<bool>()>& is_loaded,
                                 const std::function<Status(const LoadPermits&)>& load,
-                                Duration timeout);
+                                Duration timeout,
+                                const std::function<void()>& on_holder_progress = {});
   // Called after each unsuccessful wait for a permit. It maintains `congestion_start_time`.
   [[nodiscard]] Status check_queue_timeout(std::optional<TimePoint>& congestion_start_time);
   [[nodiscard]] Result<OpenLayer> download_layer(Job& job, const LoadPermits& permits);

@@ -277,6 +277,7 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
                                        .page_index = page_index,
                                        .on_page = std::bind_front(&Refetcher::deliver_page, this),
                                        .on_wait = record_progress,
+                                       .on_holder_progress = [&] { fetch.record_bytes(); },
                                        .on_blob_lock_wait = extend_due_time,
                                        .on_serve = begin_serving,
                                        .stop_token = stop_token});

@@ -122,13 +122,15 @@ Status SpanFetcher::fetch_page(const Request& request) {
     request.on_serve();
     return serve_span(name, request.stop_token);
   };
-  Status status = context_.pool.run_single_flight({.name = name,
-                                                   .is_loaded = read_page,
-                                                   .load = load_span,
-                                                   .stall_timeout = context_.options.stall_timeout,
-                                                   .stop_token = request.stop_token,
-                                                   .on_wait = request_page,
-                                                   .has_partial_results = true});
+  Status status =
+      context_.pool.run_single_flight({.name = name,
+                                       .is_loaded = read_page,
+                                       .load = load_span,
+                                       .stall_timeout = context_.options.stall_timeout,
+                                       .stop_token = request.stop_token,
+                                       .on_wait = request_page,
+                                       .has_partial_results = true,
+                                       .on_holder_progress = request.on_holder_progress});
   if (!has_timed_out) return status;
   RACKPOOL_ASSIGN(is_loaded, read_page());
   if (is_loaded) return {};

@@ -48,6 +48,8 @@ class SpanFetcher {
     std::function<void(const Digest&, Bytes page)> on_page;
     // Called while another node's fetch of the span is awaited, with the time since its progress.
     std::function<void(Duration stall_duration)> on_wait;
+    // As in page_cache::SingleFlight.
+    std::function<void()> on_holder_progress;
     // Called while another repository's fetch is awaited, with the time since the previous call.
     std::function<void(Duration wait_duration)> on_blob_lock_wait;
     // Called when the download has ended and the call goes on to serve the span. No other function

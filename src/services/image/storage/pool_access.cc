@@ -254,7 +254,8 @@ Status PoolAccess::run_single_flight(const SingleFlight& flight) {
        .timeout = flight.timeout,
        .stall_timeout = flight.stall_timeout,
        .on_wait = begin_poll,
-       .has_partial_results = flight.has_partial_results});
+       .has_partial_results = flight.has_partial_results,
+       .on_holder_progress = flight.on_holder_progress});
   if (has_pool) return status;
   RACKPOOL_ASSIGN(is_loaded, flight.is_loaded());
   return is_loaded ? Status{} : flight.load([] {});

@@ -121,6 +121,7 @@ class PoolAccess {
     std::stop_token stop_token;
     std::function<Status(Duration stall_duration)> on_wait;
     bool has_partial_results = false;
+    std::function<void()> on_holder_progress;
   };
   [[nodiscard]] Status run_single_flight(const SingleFlight& flight);
 
