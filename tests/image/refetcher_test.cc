@@ -22,6 +22,38 @@ class RefetcherTest : public StoreFixture {
     });
   }
 
+  // Mounts a layer of one zstd frame on two nodes, and evicts it. Its next download lasts for 5 s,
+  // which exceeds the retry timeout.
+  TestLayer mount_slow_layer() {
+    options_.retry_timeout = 4s;
+    start_rack(2);
+    TestLayer layer = make_layer("slow", 1);
+    layer.entries.push_back(make_file("last", std::string(8192, 'x')));
+    layer = TestLayer(layer.entries);
+    layer.set_blob(compress_zstd(build_tar(layer.entries)));
+    const auto reference = registry_.push_image("slow", {layer});
+    for (const std::size_t index : {0U, 1U}) {
+      // A node copies the layer table to its disk only while a chain is open.
+      const Chain chain = mount_image(index, reference).value();
+      EXPECT_TRUE(wait_until([&] { return count_files(index, "tables") == 2; }));
+    }
+    evict_all_pages();
+    registry_.set_layer_hook(
+        [](const MockRequest&, MockResponse& response) { response.chunk_delay = 20ms; });
+    return layer;
+  }
+
+  // Reads the last file of `layer` on every node concurrently.
+  std::vector<std::future<Status>> start_reads(const TestLayer& layer) {
+    std::vector<std::future<Status>> reads(stores_.size());
+    for (std::size_t index = 0; index < reads.size(); ++index) {
+      reads[index] = std::async(std::launch::async, verify_files,
+                                get_store(index).open_chain("a", layer.diff_id).value(),
+                                TestLayer({layer.entries.back()}));
+    }
+    return reads;
+  }
+
   const TestLayer layer_ = make_layer("d", 4);
   const registry::Reference reference_ = registry_.push_image("production", {layer_});
 };
@@ -152,6 +184,25 @@ TEST_F(RefetcherTest, ShortStallAfterALongTransferFailsNoRead) {
     response.chunk_delay = 50ms;
   });
   EXPECT_THAT(verify_refetched_files(chain, TestLayer({layer.entries.back()})), IsOk());
+}
+
+TEST_F(RefetcherTest, LongWaitForAnotherNodeAfterAnOutageFailsNoRead) {
+  const TestLayer layer = mount_slow_layer();
+  registry_.set_available(false);
+  auto reads = start_reads(layer);
+  std::this_thread::sleep_for(500ms);
+  registry_.set_available(true);
+  for (auto& read : reads) EXPECT_THAT(read.get(), IsOk());
+}
+
+TEST_F(RefetcherTest, LongWaitForAnotherNodesTableRebuildFailsNoRead) {
+  const TestLayer layer = mount_slow_layer();
+  for (auto& store : stores_) store.reset();
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_)) {
+    if (entry.path().filename().string().starts_with("layer2")) std::filesystem::remove(entry);
+  }
+  for (const std::size_t index : {0U, 1U}) restart_store(index);
+  for (auto& read : start_reads(layer)) EXPECT_THAT(read.get(), IsOk());
 }
 
 TEST_F(RefetcherTest, FrameLargerThanThePoolIsFetchedOnceInTheRack) {
