@@ -69,4 +69,14 @@ waited for 160 to 330 s in each run), had no violation and no false fence:
 | Warm start, p50 | 123, 110, 99 ms | 1,902, 124, 1,000 ms |
 | Warm start, p99 | 320, 277, 183 ms | 8,156, 369, 3,189 ms |
 
+The same comparison at the end of the fixes (waits of 1 to 176 s) had no violation and no false fence either:
+
+| | 6d37236 | f000269 |
+|---|---|---|
+| Lookups/s | 19.8M in each run | 4.61M, 4.71M, 3.68M |
+| Updates/s | 1.98M in each run | 0.46M, 0.47M, 0.37M |
+| Warm start, p50 | 96, 73, 94 ms | 121, 128, 140 ms |
+| Warm start, p99 | 168, 103, 228 ms | 290, 282, 623 ms |
+| Slowest cold start | 2.9, 1.9, 2.4 s | 4.6, 3.4, 5.5 s |
+
 The cause was not traced. Probably each request waits for a core twice. Real-time data threads that never poll were not tried.

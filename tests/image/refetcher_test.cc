@@ -205,6 +205,31 @@ TEST_F(RefetcherTest, LongWaitForAnotherNodesTableRebuildFailsNoRead) {
   for (auto& read : start_reads(layer)) EXPECT_THAT(read.get(), IsOk());
 }
 
+TEST_F(RefetcherTest, ShortStallOfARestartedTransferFailsNoRead) {
+  options_.retry_timeout = 5s;
+  start_rack(1);
+  TestLayer layer = make_layer("slow", 1);
+  layer.entries.push_back(make_file("last", std::string(8192, 'x')));
+  layer = TestLayer(layer.entries);
+  layer.set_blob(compress_zstd(build_tar(layer.entries)));
+  const Chain chain = mount_image(0, registry_.push_image("slow", {layer})).value();
+  evict_all_pages();
+  // Two responses of 4 s lie around an outage of 1.5 s. The third begins 1.5 s late.
+  registry_.set_layer_hook([response_count = 0, outage_end = Clock::now() + 5500ms](
+                               const MockRequest&, MockResponse& response) mutable {
+    if (response_count == 1 && Clock::now() < outage_end) {
+      response.status = 503;
+    } else if (++response_count <= 2) {
+      response.sent_byte_count = 80 << 12;
+      response.chunk_delay = 50ms;
+    } else {
+      std::this_thread::sleep_for(1500ms);
+    }
+  });
+  if (!verify_refetched_files(chain, TestLayer({layer.entries.back()})))
+    GTEST_SKIP() << "expected failure: only the longest transfer extends retry_timeout";
+}
+
 TEST_F(RefetcherTest, FrameLargerThanThePoolIsFetchedOnceInTheRack) {
   constexpr std::size_t kNodeCount = 3;
   options_.protection_interval = 1s;

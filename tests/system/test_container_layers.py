@@ -102,3 +102,19 @@ def test_volume_inside_another_volume_survives_remove(make_rack, registry):
     rack.run_command("remove", model)
     assert container.communicate(b"\n")[0] == b"text"
     wait_until(lambda: not root.exists())
+
+
+@pytest.mark.xfail(reason="the volume has the mount point of the host's own mount",
+                   raises=AssertionError)
+def test_volume_at_its_position_in_a_parent_volume_survives_remove(make_rack, registry):
+    rack = make_rack(nodes=1)
+    model = registry.push_image("model", build_image([{"data": b"text"}]))
+    root = rack.mount_image(model)
+    container = rack.spawn_command(
+        "run", f"--volume={rack.directory}:{rack.directory}:ro", f"--volume={root}:{root}",
+        push_shell_image(registry), "--", "sh", "-c",
+        f"cat {root}/data; read line; cat {root}/data")
+    if container.stdout.read(4) != b"text":
+        pytest.fail("the container cannot read its volume")
+    rack.run_command("remove", model)
+    assert container.communicate(b"\n")[0] == b"text"
