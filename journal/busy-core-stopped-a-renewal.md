@@ -6,7 +6,8 @@
 
 **Cause.** The process preempted a renewal whose two threads were [restricted to that core](renewals-saturated-a-large-rack.md).
 
-**Fix.** Every 250 ms, a watchdog lifts the restriction if a renewal is in progress.
+**Fix.** Every 250 ms, a watchdog lifts the restriction if a renewal is in progress. It starts with the lease threads. When it started with the
+writer, the thread sanitizer refused the `fork` in five cases of `RevocationTest`.
 
 | Watchdog's priority | Bursts | Fences |
 |---|---|---|

@@ -263,6 +263,7 @@ TEST_F(WriterProcessTest, RenewalOfALargePoolRunsOnTheLeaseThreadsCore) {
   const TemporaryPool pool(geometry);
   const auto fabric = pool.open_pool(WriteMode::writer_process).value();
   const TestPort port(*fabric, runtime_, 0);
+  port->reserve_lease_channel();
   const pid_t writer_id = read_writer_process_id(pool.get_path(), 0);
   const cpu_set_t expected_cores = get_affinity(0);
   int request_count = 0;

@@ -82,6 +82,11 @@ class MappedLink final : public Link {
 
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
 
+  void reserve_lease_channel() override {
+    const MappingAccessScope scope(*this);
+    if (!is_released_.load()) writer_->reserve_lease_channel();
+  }
+
   void execute(std::span<WordOperation> operations) override {
     const MappingAccessScope scope(*this);
     if (is_released_.load()) {

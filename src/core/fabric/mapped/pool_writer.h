@@ -23,6 +23,8 @@ class PoolWriter {
   [[nodiscard]] virtual Status prepare_attach() = 0;
   [[nodiscard]] virtual Status attach(std::uint64_t first_record_word) = 0;
   virtual void register_thread() = 0;
+  // Called before the first lease thread starts. Throws if it cannot start a thread.
+  virtual void reserve_lease_channel() {}
 
   virtual void execute(std::span<WordOperation> operations) = 0;
   virtual void write_lines(std::span<const LineWrite> writes) = 0;

@@ -7,7 +7,6 @@
 #include <mutex>
 
 #include "core/base/errors.h"
-#include "core/base/parallel.h"
 #include "core/base/runtime.h"
 #include "core/fabric/mapped/core_sharing.h"
 #include "core/fabric/mapped/writer_launcher.h"
@@ -72,12 +71,6 @@ class WriterProcess final : public PoolWriter {
         incarnation_(incarnation),
         timeout_(timeout) {}
 
-  [[nodiscard]] Status start_core_sharing() {
-    return catch_exceptions([this] {
-      core_sharing_ = std::make_unique<CoreSharing>(process_.get_thread_id(kLeaseQueue));
-    });
-  }
-
   ~WriterProcess() override {
     if (mapping_->is_in_this_process()) {
       stop_process();
@@ -105,6 +98,11 @@ class WriterProcess final : public PoolWriter {
   }
 
   void register_thread() override {}
+
+  void reserve_lease_channel() override {
+    if (device_.get_geometry().port_count >= kMinCoreSharingPortCount)
+      core_sharing_ = std::make_unique<CoreSharing>(process_.get_thread_id(kLeaseQueue));
+  }
 
   void execute(std::span<WordOperation> operations) override {
     const auto is_valid_load = [&](const WordOperation& operation) {
@@ -299,7 +297,7 @@ class WriterProcess final : public PoolWriter {
 
   void wake_writer_for_request(SlotIndex index) {
     Queue& queue = channel_->queues[index.queue];
-    // The mutex of slot 0 also guards `core_sharing_`.
+    // The mutex of slot 0 also serialises the uses of `core_sharing_`.
     if (core_sharing_ && index.queue == kLeaseQueue && index.slot == 0 && is_lease_thread() &&
         has_real_time_priority()) {
       core_sharing_->run_on_current_core([&] { wake_writer(queue); });
@@ -417,8 +415,6 @@ Result<std::unique_ptr<PoolWriter>> start_writer_process(const PoolFile& file,
       }));
   auto pool_writer = std::make_unique<WriterProcess>(std::move(mapping), std::move(channel),
                                                      std::move(process), incarnation, timeout);
-  if (file.get_geometry().port_count >= kMinCoreSharingPortCount)
-    RACKPOOL_TRY(pool_writer->start_core_sharing());
   const bool is_first_writer = ProgressWitness::is_unchanged_since_persisted(file);
   pool_writer->record_progress();
   if (is_first_writer) RACKPOOL_TRY(ProgressWitness::persist_progress(file));
