@@ -1,5 +1,7 @@
 """The contents of stored pools, and machines with their own boot id and /dev/shm."""
 
+import contextlib
+import os
 import random
 import subprocess
 import uuid
@@ -81,3 +83,14 @@ class Machine:
 
     def close(self):
         self.process.communicate()
+
+
+def list_witnesses(pool_file):
+    """Returns the volatile witnesses of `pool_file`, newest first. Every pool of the user shares
+    their directory, and each new pool deletes the obsolete entries."""
+    modification_times = {}
+    for path in Path(f"/dev/shm/.rackpool-progress-{os.geteuid()}").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if bytes(pool_file) + b"\0" in path.read_bytes():
+                modification_times[path] = path.stat().st_mtime_ns
+    return sorted(modification_times, key=modification_times.get, reverse=True)

@@ -3,12 +3,11 @@
 import os
 import shutil
 import signal
-from pathlib import Path
 
 import pytest
 
 from rack_driver import EXIT_CORRUPT, EXIT_OTHER, Rack, is_running, needs_root, wait_until
-from stored_files import start_rack, take_token
+from stored_files import list_witnesses, start_rack, take_token
 from test_missing_pool import unprivileged_rack  # noqa: F401
 
 REFUSAL = "is stale"
@@ -64,19 +63,13 @@ def test_killed_pool_process_refuses_a_directory_that_lost_its_writes(create_rac
     assert rack.get_value("key") == b"old"
 
 
-def find_volatile_witness(pool_file):
-    directory = Path(f"/dev/shm/.rackpool-progress-{os.geteuid()}")
-    newest_first = sorted(directory.iterdir(), key=os.path.getmtime, reverse=True)
-    return next(path for path in newest_first if bytes(pool_file) in path.read_bytes())
-
-
 def test_older_copy_is_refused_after_a_restart_of_the_machine(create_rack, tmp_path):
     pool_file = tmp_path / "pool"
     rack = create_rack()
     for copy in ("older", "newest"):
         start_rack(rack, pool_file, "tcp").run_command("down")
         shutil.copy(pool_file, tmp_path / copy)
-    find_volatile_witness(pool_file).unlink()
+    list_witnesses(pool_file)[0].unlink()
     (tmp_path / "older").rename(pool_file)
     rack.expect_error(EXIT_CORRUPT, REFUSAL, "up", pool_file=pool_file, transport="tcp")
     (tmp_path / "newest").rename(pool_file)
@@ -92,7 +85,7 @@ def test_running_nodes_refuse_an_older_pool_that_has_no_witness(create_rack, tmp
     wait_until(lambda: rack.get_status()["pool"]["safe_epoch"] > epoch + 10)
     stop_process(rack.get_status()["pool"]["pid"], signal.SIGKILL)
     # The pool process itself would refuse the file without this witness, so only its count is lost.
-    with find_volatile_witness(pool_file).open("r+b") as witness:
+    with list_witnesses(pool_file)[0].open("r+b") as witness:
         witness.write(bytes(8))
     (tmp_path / "pool.progress").unlink()
     (tmp_path / "copy").rename(pool_file)

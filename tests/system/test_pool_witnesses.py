@@ -4,13 +4,12 @@ import contextlib
 import os
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
 from rack_application import Application
 from rack_driver import BUILD_DIRECTORY, EXIT_CORRUPT, IS_SANITIZED, Rack, needs_root
-from stored_files import Machine, copy_file
+from stored_files import Machine, copy_file, list_witnesses
 
 pytestmark = needs_root
 
@@ -35,14 +34,6 @@ def create_stale_copy(rack, pool_file, copy):
     write_value(rack, pool_file, b"old")
     copy_file(pool_file, copy)
     write_value(rack, pool_file, b"new")
-
-
-def list_witnesses(pool_file):
-    paths = []
-    for path in Path("/dev/shm/.rackpool-progress-0").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            paths += [path] * (bytes(pool_file) + b"\0" in path.read_bytes())
-    return paths
 
 
 def test_copy_from_before_a_restore_is_refused_after_a_reboot(disk, create_rack, tmp_path):
