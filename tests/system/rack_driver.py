@@ -52,6 +52,19 @@ def list_processes(text):
             if pid.isdigit() and os.fsencode(text) in read_command_line(pid)]
 
 
+@contextmanager
+def block_fsync(pid):
+    tracer = subprocess.Popen(["strace", "-f", "-o", os.devnull, "-e", "trace=fsync", "-e",
+                               "inject=fsync:delay_enter=600s", "-p", str(pid)],
+                              stderr=subprocess.PIPE)
+    try:
+        assert b"attached" in tracer.stderr.readline()
+        yield
+    finally:
+        tracer.kill()
+        tracer.communicate()
+
+
 def format_flags(options):
     """Turns {"pool_size": "1GiB"} into ["--pool-size=1GiB"], and omits values that are None."""
     return [f"--{name.replace('_', '-')}={value}"

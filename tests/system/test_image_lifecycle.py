@@ -12,7 +12,7 @@ import pytest
 from container_fixtures import (  # noqa: F401
     create_registry, generate_bytes, push_shell_image, requires_containers, run_shell, start_shell)
 from image_builder import build_image, build_layer
-from rack_driver import EXIT_FULL, wait_until
+from rack_driver import EXIT_FULL, block_fsync, wait_until
 from registry_fixtures import Registry, encode_auth
 
 pytestmark = requires_containers
@@ -205,4 +205,19 @@ def test_finished_jobs_do_not_displace_a_running_container(make_rack, registry):
     run_shell(rack, jobs[1], "cat data/* >/dev/null")
     assert get_resident_fraction(rack, service) == 1
     assert get_resident_fraction(rack, jobs[0]) < 1
+    container.communicate(b"\n", timeout=60)
+
+
+def test_blocked_fsync_does_not_end_the_protection_of_a_running_container(make_rack, registry):
+    rack = make_rack(nodes=1, pool_size="128MiB")
+    service, *jobs = (push_shell_image(registry, build_data_layer(seed, 44), name=f"app{seed}")
+                      for seed in range(3))
+    container = start_shell(rack, service, "read line")
+    with block_fsync(rack.get_node_status(0)["pid"]):
+        # The node synchronises this image's record in the background.
+        run_shell(rack, jobs[0], "cat data/* >/dev/null")
+        time.sleep(6)
+        run_shell(rack, jobs[1], "cat data/* >/dev/null")
+        assert get_resident_fraction(rack, service) == 1
+        assert get_resident_fraction(rack, jobs[0]) < 1
     container.communicate(b"\n", timeout=60)

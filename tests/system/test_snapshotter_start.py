@@ -5,33 +5,19 @@ import os
 import resource
 import select
 import socket
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from containerd_driver import Service
-from rack_driver import IS_SANITIZED, needs_root, wait_until
+from rack_driver import IS_SANITIZED, block_fsync, needs_root, wait_until
 
 pytestmark = needs_root
 
 CLIENT_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
 SETTINGS_FRAME_TYPE = 4
-
-
-@contextmanager
-def block_fsync(pid):
-    tracer = subprocess.Popen(["strace", "-f", "-o", os.devnull, "-e", "trace=fsync", "-e",
-                               "inject=fsync:delay_enter=600s", "-p", str(pid)],
-                              stderr=subprocess.PIPE)
-    try:
-        assert b"attached" in tracer.stderr.readline()
-        yield
-    finally:
-        tracer.kill()
-        tracer.communicate()
 
 
 def complete_handshake(socket_path):

@@ -11,29 +11,37 @@
 namespace rackpool::image {
 
 Status Maintenance::start() {
-  return start_thread(thread_, [this, stop_token = context_.stop_source.get_token()] {
+  RACKPOOL_TRY(start_steps(pool_thread_, &Maintenance::run_pool_step));
+  return start_steps(disk_thread_, &Maintenance::run_disk_step);
+}
+
+// The next step repeats whatever fails.
+Status Maintenance::start_steps(std::jthread& thread, void (Maintenance::*run_step)()) {
+  return start_thread(thread, [this, run_step, stop_token = context_.stop_source.get_token()] {
     PoolAccess::mark_background_thread();
     while (true) {
       sleep_unless_stopped(context_.options.protection_interval / kStepsPerInterval, stop_token);
       if (stop_token.stop_requested()) return;
-      if (const Status status = catch_exceptions([this] { run_step(); }); !status) {
+      if (const Status status = catch_exceptions([&] { (this->*run_step)(); }); !status) {
         spdlog::warn("the maintenance of images failed: {}", status.error().describe());
       }
     }
   });
 }
 
-// The next step repeats whatever fails.
-void Maintenance::run_step() {
-  collector_.delete_unused_files();
-  std::ignore = context_.catalog.sync_records();
-  refetcher_.close_idle_sources();
+void Maintenance::run_pool_step() {
   update_protector();
   // A fenced node does not wait for its rejoin here.
   if (context_.pool.run_once(&Session::check_attached)) {
     std::ignore = protector_.run_step();
     std::ignore = publisher_.publish_images();
   }
+}
+
+void Maintenance::run_disk_step() {
+  collector_.delete_unused_files();
+  std::ignore = context_.catalog.sync_records();
+  refetcher_.close_idle_sources();
   // A load leaves freed memory in the arenas of many threads.
   const std::uint64_t count = context_.layer_load_count + context_.catalog.get_change_count();
   if (std::exchange(trimmed_change_count_, count) != count) ::malloc_trim(0);

@@ -1,4 +1,7 @@
-// The thread of a store's background work, which is kept off the start path.
+// The threads of a store's background work, which is kept off the start path.
+//
+// The disk has its own thread: an fsync can take many seconds, and after about 2 s without a step
+// of the protector, a running container's image ranks below the images of finished containers.
 #pragma once
 
 #include <thread>
@@ -27,7 +30,9 @@ class Maintenance {
   }
 
  private:
-  void run_step();
+  [[nodiscard]] Status start_steps(std::jthread& thread, void (Maintenance::*run_step)());
+  void run_pool_step();
+  void run_disk_step();
   void update_protector();
 
   Context& context_;
@@ -42,7 +47,8 @@ class Maintenance {
   std::size_t steps_since_update_ = 0;
   // The number of loads and record changes at the last malloc_trim.
   std::uint64_t trimmed_change_count_ = 0;
-  std::jthread thread_;
+  std::jthread pool_thread_;
+  std::jthread disk_thread_;
 };
 
 }  // namespace rackpool::image
