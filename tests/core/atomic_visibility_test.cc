@@ -1,4 +1,5 @@
 // Batches and amended scans, while atomic publishes, plain puts and erases hit the same keys.
+#include <future>
 #include <map>
 #include <random>
 
@@ -43,6 +44,17 @@ class AtomicVisibilityTest : public RackFixture {
     return std::jthread([this](const std::stop_token& stop) {
       while (!stop.stop_requested() && !HasFailure()) move_token();
     });
+  }
+
+  // A large publish can outlast `renew_deadline`, and only a poll advances the amender's section.
+  // The polls end with the first that finds the commit, which amends one batch, as `finish` would.
+  [[nodiscard]] Status publish_while_polling(ScanAmender& amender, std::span<Write> writes) {
+    auto publish = std::async(std::launch::async, [&] { return writer_->put_atomic(writes); });
+    while (publish.wait_for(1ms) != std::future_status::ready) {
+      RACKPOOL_ASSIGN(has_commits, amender.poll());
+      if (has_commits) break;
+    }
+    return publish.get().map([](auto...) {});
   }
 
   std::vector<Node> nodes_;
@@ -103,7 +115,7 @@ TEST_F(AtomicVisibilityTest, SlowAmenderFailsInsteadOfAnAtomicPublish) {
   for (std::size_t index = 0; index < writes.size(); ++index)
     writes[index].key = {"other", names_[index]};
   ASSERT_THAT(amender.start(), IsOk());
-  ASSERT_THAT(writer_->put_atomic(writes), IsOk());
+  ASSERT_THAT(publish_while_polling(amender, writes), IsOk());
   const std::jthread thread = start_moves();
   EXPECT_THAT(amender.finish(), FailsWith(ErrorCode::unavailable, "could not keep up"));
 }
@@ -119,7 +131,7 @@ TEST_F(AtomicVisibilityTest, VisitorThatBecomesSlowDuringALargeBatchIsNotFenced)
   for (std::size_t index = 0; index < writes.size(); ++index)
     writes[index].key = {"other", names_.at(index)};
   ASSERT_THAT(amender.start(), IsOk());
-  ASSERT_THAT(writer_->put_atomic(writes), IsOk());
+  ASSERT_THAT(publish_while_polling(amender, writes), IsOk());
   EXPECT_THAT(amender.finish(), IsOk());
   EXPECT_EQ(visit_count, writes.size());
 }
