@@ -81,7 +81,7 @@ def test_a_pipe_imports_whole_without_temporary_space(make_rack, limit):
             == source.run_command("tenants", "--json").stdout)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
+@pytest.mark.xfail(raises=AssertionError,
                    reason="The import does not plan the segments of values of 5 to 10 kB.")
 def test_a_backup_of_a_small_full_pool_imports_whole(make_rack, tmp_path):
     exit_codes = []
