@@ -90,9 +90,13 @@ class MountServer::State {
     RACKPOOL_TRY(start_serving());
     Attachment& attachment = attachments_.at(key);
     RACKPOOL_ASSIGN(tree_lock, lock_tree(attachment.layout));
+    // Only this owner's path outlives a power loss. No start waits for the disk.
+    const bool needs_sync = owner == Owner::mount_command && !attachment.is_key_durable;
     lock.unlock();
     RACKPOOL_TRY(mount_checked_layers(key, attachment));
+    if (needs_sync) RACKPOOL_TRY(attachment.record.sync_key());
     lock.lock();
+    attachment.is_key_durable |= needs_sync;
     if (owner == Owner::mount_command) {
       RACKPOOL_TRY(copy_root_to_host(attachment));
     } else {
@@ -212,6 +216,8 @@ class MountServer::State {
     const TreeLayout layout;
     const std::vector<std::string> lower_names;
     TreeRecord record{layout.get_record()};
+    // Whether this server has called TreeRecord::sync_key.
+    bool is_key_durable = false;
     // Whether `lock_tree` held the tree at the latest check.
     bool has_container = false;
     // For each layer, whether this tree was its first user. The first container takes it.

@@ -43,6 +43,16 @@ Status TreeRecord::write_key(const TreeKey& key) const {
   return {};
 }
 
+Status TreeRecord::sync_key() const {
+  // The first attach creates the mount directory, so its own entry may be new too.
+  const std::filesystem::path mount_directory = path_.parent_path().parent_path();
+  for (const std::filesystem::path& path :
+       {path_ / kKeyName, path_, path_.parent_path(), mount_directory, mount_directory / ".."}) {
+    RACKPOOL_TRY(sync_file(path));
+  }
+  return {};
+}
+
 Result<TreeKey> TreeRecord::read_key() const {
   std::ifstream file(path_ / kKeyName);
   if (!file) return make_system_error(concatenate("open ", path_ / kKeyName));

@@ -37,6 +37,9 @@ class TreeRecord {
   explicit TreeRecord(std::filesystem::path path);
 
   [[nodiscard]] Status write_key(const TreeKey& key) const;
+  // Makes the key, and so the tree's paths, survive a power loss. A restore can do without the
+  // list of layers. Thread-safe.
+  [[nodiscard]] Status sync_key() const;
   // Fails if the record is incomplete.
   [[nodiscard]] Result<TreeKey> read_key() const;
 
