@@ -6,8 +6,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <mutex>
+#include <utility>
 
 #include "core/base/runtime.h"
 
@@ -21,9 +23,10 @@ class RetryTimeout {
   [[nodiscard]] Duration get_duration() const { return timeout_; }
 
   // `extension` is added to the timeout. It does not apply to a repeat.
-  [[nodiscard]] bool has_expired(TimePoint arrival_time, Duration extension = {}) const {
+  [[nodiscard]] bool has_expired(TimePoint arrival_time, Duration extension = {},
+                                 TimePoint now = std::chrono::steady_clock::now()) const {
     const std::lock_guard lock(mutex_);
-    return std::chrono::steady_clock::now() - arrival_time - extension >= timeout_ ||
+    return now - arrival_time - extension >= timeout_ ||
            std::ranges::any_of(repeat_intervals_, [&](const Interval& interval) {
              return arrival_time >= interval.start_time && arrival_time < interval.end_time;
            });
@@ -52,6 +55,45 @@ class RetryTimeout {
   mutable std::mutex mutex_;
   // A repeat may still be waiting for its one attempt when a later interval begins.
   std::deque<Interval> repeat_intervals_;
+};
+
+// The periods in which reads waited but none polled, as when the process was paused. They say
+// nothing about what the reads wait for, so they extend a RetryTimeout. Not thread-safe.
+class PauseHistory {
+ public:
+  // Records that no read has waited since the latest poll.
+  void skip_idle_period(TimePoint now) { poll_time_ = now; }
+
+  void record_poll(TimePoint now) noexcept {
+    const Duration excess = now - std::exchange(poll_time_, now) - kMaxPollInterval;
+    if (excess <= Duration::zero()) return;
+    std::shift_right(pauses_.begin(), pauses_.end(), 1);
+    pauses_.front() = {.end_time = now, .duration = excess};
+  }
+
+  // Up to the latest poll.
+  [[nodiscard]] Duration sum_pauses_since(TimePoint arrival_time) const {
+    Duration sum{};
+    for (const Pause& pause : pauses_) {
+      if (pause.end_time <= arrival_time) break;
+      sum += std::min<Duration>(pause.duration, pause.end_time - arrival_time);
+    }
+    return sum;
+  }
+
+ private:
+  // This much of each interval is no pause, so that reads time out however slow their polls are.
+  static constexpr Duration kMaxPollInterval = std::chrono::seconds(1);
+  static constexpr std::size_t kMaxPauseCount = 256;
+
+  struct Pause {
+    TimePoint end_time;
+    Duration duration;
+  };
+
+  TimePoint poll_time_;
+  // The latest is first.
+  std::array<Pause, kMaxPauseCount> pauses_{};
 };
 
 }  // namespace rackpool::image

@@ -56,6 +56,7 @@ Status Refetcher::read_page(const Request& request) {
   // A fetch writes to `read.bytes` at any time, so that cannot be the caller's output.
   Read read{request};
   std::unique_lock lock(mutex_);
+  if (reads_.empty()) pauses_.skip_idle_period(Clock::now());
   const auto entry = reads_.emplace(request.expected.digest, &read);
   Result<bool> is_served = false;
   while (is_served == false && !read.bytes) {
@@ -67,6 +68,7 @@ Status Refetcher::read_page(const Request& request) {
     lock.lock();
     fetch_ended_.wait_for(lock, request.stop_token, kPollInterval,
                           [&] { return is_served != false || ended_fetch_count_ != ended_count; });
+    pauses_.record_poll(Clock::now());
   }
   reads_.erase(entry);
   if (!read.bytes) return is_served.map([](bool) {});
@@ -108,12 +110,20 @@ Result<bool> Refetcher::advance_read(Read& read) {
     }
   }
   if (best_state == FetchState::refused) return tl::unexpected(best_error);
-  if (best_state >= FetchState::slow ||
-      !best_source->timeout.has_expired(request.arrival_time, read.timeout_extension)) {
-    return false;
-  }
+  if (best_state >= FetchState::slow) return false;
+  const std::lock_guard lock(mutex_);
+  if (!has_read_expired(read, *best_source)) return false;
   best_source->timeout.record_expiry();
   return tl::unexpected(best_error);
+}
+
+bool Refetcher::has_read_expired(const Read& read, const Source& source) {
+  // A pause can begin between any two readings of the clock, so there is only one.
+  const TimePoint now = Clock::now();
+  const TimePoint arrival_time = read.request.arrival_time;
+  pauses_.record_poll(now);
+  return source.timeout.has_expired(
+      arrival_time, read.timeout_extension + pauses_.sum_pauses_since(arrival_time), now);
 }
 
 Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request,
@@ -176,10 +186,8 @@ Refetcher::FetchState Refetcher::advance_candidate(Read& read, const Candidate& 
     error = failure.error;
     has_failed_since_arrival |= failure.time >= request.arrival_time;
     // Only a transient failure is worth a second attempt for the same read.
-    const bool is_final =
-        failure.time >= request.arrival_time &&
-        (!is_transient(error) ||
-         source.timeout.has_expired(request.arrival_time, read.timeout_extension));
+    const bool is_final = failure.time >= request.arrival_time &&
+                          (!is_transient(error) || has_read_expired(read, source));
     if (!is_fetching && (is_final || now < failure.time + get_retry_delay(failure.count))) {
       return is_transient(error) ? FetchState::failing : FetchState::refused;
     }

@@ -37,7 +37,8 @@ class Refetcher {
   };
   // Fills `output` from `offset` of the page. Fails at once if every source denies access, has lost
   // the blob or sends other bytes. Otherwise it fails after the retry timeout, unless a fetch of
-  // the page is then making progress. The longest transfer does not count towards that timeout.
+  // the page is then making progress. The longest transfer does not count towards that timeout,
+  // nor does a pause of the process.
   [[nodiscard]] Status read_page(const Request& request);
   // Frees the memory and the spill files that no read has used for kSpillTimeout.
   void close_idle_sources();
@@ -122,7 +123,8 @@ class Refetcher {
       std::shared_ptr<MemoryBudget::Charge> table_charge = {});
   // Sets `error` if the candidate has failed.
   [[nodiscard]] FetchState advance_candidate(Read& read, const Candidate& candidate, Error& error);
-  // These two require `mutex_`.
+  // These three require `mutex_`.
+  [[nodiscard]] bool has_read_expired(const Read& read, const Source& source);
   void start_fetch(const Candidate& candidate, std::uint32_t page_index);
   void join_ended_threads();
 
@@ -141,6 +143,8 @@ class Refetcher {
   std::uint64_t ended_fetch_count_ = 0;
   // By the digest of the page.
   std::multimap<Digest, Read*> reads_;
+  // Shared, because a pause also delays the reads that are queued, and a read's later pages.
+  PauseHistory pauses_;
   // By tenant and name.
   std::map<std::pair<std::string, std::string>, CacheEntry<Source>> sources_;
   // By the name of the layer table.
