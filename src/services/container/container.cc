@@ -109,9 +109,14 @@ Status mount_root_file_system(const Bundle& bundle, const ContainerOptions& opti
   // The options name only relative paths, so that no character of a path needs escaping. The id in
   // them distinguishes this container's line of a mount table. Without `volatile`, the unmount
   // would sync the whole file system under a layer that is deleted.
-  return mount_overlay(
-      options.lower_names, bundle.get_path() / kBundleRootName, 0,
-      concatenate("upperdir=../", bundle.get_id(), "/upper,workdir=work,index=off,volatile"));
+  const fs::path root = bundle.get_path() / kBundleRootName;
+  const std::string mount_options =
+      concatenate("upperdir=../", bundle.get_id(), "/upper,workdir=work,index=off");
+  Status status = mount_overlay(options.lower_names, root, 0, mount_options + ",volatile");
+  // The kernel refuses `volatile` while the file system has a write-back error that no syncfs has
+  // reported. A syncfs here would hide that error from the program whose data was lost.
+  if (status || mount_overlay(options.lower_names, root, 0, mount_options)) return {};
+  return status;
 }
 
 Status write_runtime_spec(const Bundle& bundle, const ContainerOptions& options) {
