@@ -5,6 +5,7 @@
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "core/fabric/mapped/revocation.h"
+#include "core/fabric/native/redo_log.h"
 #include "core/fabric/pool_file/pool_mapping.h"
 #include "core/layout/layout.h"
 #include "core/locks/grant_canary.h"
@@ -125,6 +126,7 @@ Status AttachedNodes::fence_remaining_applications() const {
       // in use again, so that a new checksum is stored below.
       status = file.lock_for_pool_process(nullptr);
       if (has_error(status, ErrorCode::conflict)) return {};
+      if (status) status = native::RedoLog::flush_to_file(file);
     }
     RACKPOOL_TRY(detach_incarnations(file, incarnations));
     // A fenced application unmaps the file once its sessions are closed, and marks it if that is

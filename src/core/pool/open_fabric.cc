@@ -17,7 +17,8 @@ Result<std::shared_ptr<Fabric>> open_local_fabric(const std::filesystem::path& p
   RACKPOOL_ASSIGN(file, open_migrated_file(path));
   if (file.get_geometry().is_native == 0)
     return open_mapped_fabric(std::move(file), raise_tokens_of_stopped_file);
-  return native::open_system_host(path).and_then(native::NativeFabric::open);
+  return native::open_system_host(path, raise_tokens_of_stopped_file)
+      .and_then(native::NativeFabric::open);
 }
 
 Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {

@@ -14,7 +14,7 @@ namespace rackpool {
 // Makes the next fencing tokens exceed all that any copy of the pool has issued.
 [[nodiscard]] Status raise_fencing_tokens(const PoolFile& file, const Layout& layout);
 // The FilePreparer of every writer. A stopped file may be an older copy that nothing can recognise.
-// It also repairs the port words.
+// It first flushes a native pool's redo log and repairs the port words.
 [[nodiscard]] Status raise_tokens_of_stopped_file(const PoolFile& file);
 // Gives the epoch a majority again, and sets the safe epoch to 0.
 [[nodiscard]] Status reset_epochs(const PoolFile& file, const Layout& layout);

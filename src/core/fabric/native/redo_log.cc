@@ -71,4 +71,48 @@ void RedoLog::recover_round() {
   fence_stores();
 }
 
+// A stopped file can have an incomplete round: `mark_synchronised_if_unused` also marks the file of
+// a killed pool process. Its nodes may still be attached, so the order is that of `apply_round`.
+Status RedoLog::flush_to_file(const PoolFile& file) {
+  if (file.get_geometry().is_native == 0) return {};
+  const MailboxLayout layout(file.get_geometry());
+  const auto read_object = [&](std::uint64_t position, auto& object) {
+    return file.read_bytes(position, std::as_writable_bytes(std::span(&object, 1)));
+  };
+  const auto write_object = [&](std::uint64_t position, const auto& object) {
+    return file.write_bytes(position, std::as_bytes(std::span(&object, 1)));
+  };
+  MessageLine header_line;
+  RACKPOOL_TRY(read_object(layout.log_header, header_line));
+  if (header_line.checksum != hash_bytes(header_line.payload)) return {};
+  Header header;
+  std::memcpy(static_cast<void*>(&header), header_line.payload.data(), sizeof header);
+  std::vector<WordWrite> writes(header.write_count);
+  std::vector<Response> responses(header.response_count);
+  const MutableBytes write_bytes = std::as_writable_bytes(std::span(writes));
+  const MutableBytes response_bytes = std::as_writable_bytes(std::span(responses));
+  std::vector<std::byte> body(write_bytes.size() + response_bytes.size());
+  RACKPOOL_TRY(file.read_bytes(layout.log_header + kLineBytes, body));
+  if (hash_bytes(body) != header.body_checksum) return {};
+  std::ranges::copy(std::span(body).first(write_bytes.size()), write_bytes.begin());
+  std::ranges::copy(std::span(body).last(response_bytes.size()), response_bytes.begin());
+
+  std::uint64_t checkpoint = 0;
+  RACKPOOL_TRY(read_object(layout.log, checkpoint));
+  const std::size_t first_index =
+      checkpoint >> kIndexBits == header.round ? checkpoint % (1U << kIndexBits) : 0;
+  for (std::size_t index = first_index; index < writes.size(); ++index) {
+    const WordWrite& write = writes[index];
+    if (write.starts_checkpoint != 0)
+      RACKPOOL_TRY(write_object(layout.log, header.round << kIndexBits | index));
+    RACKPOOL_TRY(file.write_words(PoolOffset{write.offset}, {&write.value, 1}));
+  }
+  for (const Response& response : responses) {
+    RACKPOOL_TRY(
+        write_object(layout.get_response(get_node_id(response.incarnation), response.sequence),
+                     encode_message(response)));
+  }
+  return write_object(layout.log_header, MessageLine{});
+}
+
 }  // namespace rackpool::native

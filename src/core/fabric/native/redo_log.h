@@ -32,6 +32,10 @@ class RedoLog {
   void commit_round(std::span<const WordWrite> writes, std::span<const Response> responses);
   // Completes the predecessor's last round. It precedes the first `commit_round`.
   void recover_round();
+  // Completes the last round in a regular file and then invalidates the log, whose replay would
+  // undo the caller's later changes. The caller is the only writer. An interrupted call can be
+  // repeated. Does nothing unless the pool is native.
+  [[nodiscard]] static Status flush_to_file(const PoolFile& file);
 
  private:
   struct Header {
