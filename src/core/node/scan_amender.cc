@@ -163,4 +163,8 @@ Status ScanAmender::amend_key(const Lookup& lookup) {
   return {};
 }
 
+Status look_up_values(Session& session, std::span<Lookup> lookups) {
+  return detail::Access::get_state(session).look_up(ObjectKind::value, lookups);
+}
+
 }  // namespace rackpool

@@ -65,4 +65,9 @@ class ScanAmender {
   std::vector<std::byte> buffer_;
 };
 
+// As `Session::get_batch`, but each lookup is independent, so it neither repeats them nor pauses
+// atomic publishes. Until `ScanAmender::finish` is called, such a result may replace any earlier
+// amendment of its key, since the amender reads the key again after each later atomic publish.
+[[nodiscard]] Status look_up_values(Session& session, std::span<Lookup> lookups);
+
 }  // namespace rackpool
