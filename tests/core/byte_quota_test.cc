@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "core/index/index_sample.h"
 #include "core/index/slot.h"
 #include "core/node/access.h"
 #include "core/node/member.h"
@@ -189,7 +190,7 @@ TEST_F(AtomicQuotaTest, ConcurrentPublishesOfSeveralNodesShareTheQuota) {
   EXPECT_EQ(count_saved_publishes(nodes), 1);
 }
 
-// A coarse sample reads at most the first half of this index. The quota is 32 MiB.
+// A coarse sample reads at most the first half of the rows of this index. The quota is 32 MiB.
 class SkewedIndexQuotaTest : public RackFixture {
  protected:
   void SetUp() override {
@@ -201,9 +202,28 @@ class SkewedIndexQuotaTest : public RackFixture {
                                 bool is_in_first_half) {
     const Layout& layout = detail::Access::get_member(node)->layout;
     const PoolOffset middle_offset = layout.index.get_bucket_offset(layout.index.bucket_count / 2);
-    const auto is_selected = [&](PoolOffset bucket_offset) {
+    put_selected_values(node, tenant, value_count, [&](PoolOffset bucket_offset) {
       return (bucket_offset < middle_offset) == is_in_first_half;
-    };
+    });
+  }
+
+  // As `put_skewed_values`, but the halves are those of the order in which a sample reads buckets.
+  static void put_values_by_sample_row(Node& node, std::string_view tenant, int value_count,
+                                       bool is_in_first_half) {
+    const Layout& layout = detail::Access::get_member(node)->layout;
+    const std::vector<PoolRange> first_half =
+        get_sample_ranges(layout, 0, layout.index.bucket_count / kSampleStratumCount / 2);
+    put_selected_values(node, tenant, value_count, [&](PoolOffset bucket_offset) {
+      return std::ranges::any_of(first_half, [&](const PoolRange& range) {
+               return bucket_offset >= range.offset && bucket_offset < range.offset + range.size;
+             }) == is_in_first_half;
+    });
+  }
+
+ private:
+  static void put_selected_values(Node& node, std::string_view tenant, int value_count,
+                                  const std::function<bool(PoolOffset)>& is_selected) {
+    const Layout& layout = detail::Access::get_member(node)->layout;
     Session session = get_or_throw(node.open_session());
     const std::string value(500'000, 'v');
     for (int index = 0; value_count > 0; ++index) {
@@ -232,7 +252,23 @@ TEST_F(SkewedIndexQuotaTest, AnOverestimateRefusesNoPublishWithinTheQuota) {
   EXPECT_THAT(publish_values(session, "", 40), IsOk());
 }
 
-// A sample inside a read section reads at most the first half of this index. The quota is 32 MiB.
+TEST_F(SkewedIndexQuotaTest, ValuesOutsideACoarseSampleAdmitNoPublishBeyondTheQuota) {
+  Node node = join_node(0);
+  put_values_by_sample_row(node, "tenant", 40, false);
+  Session session = get_or_throw(node.open_session());
+  EXPECT_THAT(publish_values(session, "", 40), FailsWith(ErrorCode::full));
+}
+
+TEST_F(SkewedIndexQuotaTest, ValuesInsideACoarseSampleRefuseNoPublishWithinTheQuota) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  put_values_by_sample_row(node, "other", 16, false);
+  put_values_by_sample_row(node, "tenant", 14, true);
+  EXPECT_THAT(publish_values(session, "", 40), IsOk());
+}
+
+// A sample inside a read section reads at most the first half of the rows of this index. The quota
+// is 32 MiB.
 class SectionQuotaTest : public SkewedIndexQuotaTest {
  protected:
   void SetUp() override {
@@ -244,7 +280,7 @@ class SectionQuotaTest : public SkewedIndexQuotaTest {
 // Expected to fail: see journal/section-samples-miss-byte-quota.md.
 TEST_F(SectionQuotaTest, APublishInASectionStaysWithinTheQuota) {
   Node node = join_node(0);
-  put_skewed_values(node, "tenant", 50, false);
+  put_values_by_sample_row(node, "tenant", 50, false);
   Session session = get_or_throw(node.open_session());
   ASSERT_THAT(publish_values(session, "", 40), FailsWith(ErrorCode::full));
   const ReadSection section = session.begin_read();

@@ -95,6 +95,8 @@ class Port {
   }
   // Loads `words.size()` consecutive words, in no particular order.
   void load_words(PoolOffset offset, std::span<std::uint64_t> words);
+  // As `load_words`, for several ranges of whole lines.
+  virtual void load_word_ranges(std::span<const LineRead> reads) { link_->read_lines(reads); }
   // Loads the 8 words of each of the `lines` into `words`, in no particular order.
   virtual void load_word_lines(std::span<const PoolOffset> lines,
                                std::span<std::uint64_t> words) = 0;

@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "core/index/index_sample.h"
 #include "core/index/tenant_hashes.h"
 
 namespace rackpool {
 namespace {
 
-// Keys are spread by a seeded hash, so the first buckets are a uniform sample. At a quota of 25%,
-// they hold over 1,000 keys of the tenant, and the standard error is 3%.
-constexpr std::uint64_t kSampleBucketCount = 1024;
+// At a quota of 25%, the sample holds over 1,000 keys of the tenant, and the standard error is 3%.
+constexpr std::uint64_t kSampleRowCount = 1;
 // All nodes together insert about 1 / kOvershootDivisor of a quota on outdated samples, at most.
 constexpr std::uint64_t kOvershootDivisor = 8;
 // The first of `exhausted_hashes_` until a sample has been stored.
@@ -51,13 +51,12 @@ void IndexQuota::update_sample() {
   // Until the first sample is stored, each writing thread must take its own.
   const bool is_first_sample = exhausted_hashes_.front().load() == kNoSampleHash;
   if (!is_first_sample) needs_sample_.store(false);
+  const auto sample = std::make_shared<Sample>();
+  load_sample_rows(port_, layout_, 0, kSampleRowCount, sample->words);
   const std::uint64_t total_bucket_count = layout_.index.bucket_count;
-  const std::uint64_t bucket_count = std::min(total_bucket_count, kSampleBucketCount);
+  const std::uint64_t bucket_count = sample->words.size() / kWordsPerLine;
   const auto max_count = static_cast<std::ptrdiff_t>(
       round_up(max_key_count_ * bucket_count, total_bucket_count) / total_bucket_count);
-  const auto sample = std::make_shared<Sample>();
-  sample->words.resize(bucket_count * kWordsPerLine);
-  port_.load_words(layout_.index.offset, sample->words);
   const auto is_value = [this](std::uint64_t word) { return holds_value(layout_, Slot(word)); };
   if (std::ranges::count_if(sample->words, is_value) >= max_count) load_tenants(*sample);
 

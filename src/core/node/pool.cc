@@ -8,6 +8,7 @@
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/heap/pin_table.h"
 #include "core/heap/segment_table.h"
+#include "core/index/index_sample.h"
 #include "core/index/slot.h"
 #include "core/layout/node_record.h"
 #include "core/locks/lock_grants.h"
@@ -143,16 +144,15 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
   return status;
 }
 
-// Keys are spread by a seeded hash, so the first buckets are a uniform sample.
-IndexUsage sample_index(Port& port, const BucketArray& index) {
-  const std::uint64_t sample_count = std::min<std::uint64_t>(index.bucket_count, 1024);
-  std::vector<std::uint64_t> words(sample_count * kWordsPerLine);
-  port.load_words(index.get_bucket_offset(0), words);
+IndexUsage sample_index(Port& port, const Layout& layout) {
+  std::vector<std::uint64_t> words;
+  load_sample_rows(port, layout, 0, 1, words);
+  const std::uint64_t sample_count = words.size() / kWordsPerLine;
   const auto estimate_count = [&](ObjectKind kind) {
     const std::uint64_t slot_count = std::ranges::count_if(words, [&](std::uint64_t word) {
       return Slot(word).is_committed() && Slot(word).get_kind() == kind;
     });
-    return slot_count * index.bucket_count / sample_count;
+    return slot_count * layout.index.bucket_count / sample_count;
   };
   return {estimate_count(ObjectKind::value), estimate_count(ObjectKind::page)};
 }
@@ -257,7 +257,7 @@ Result<PoolStatus> Inspector::get_verified_status() {
 }
 
 Result<IndexUsage> Inspector::estimate_index_usage() {
-  return state_->read_pool([this](Port& port) { return sample_index(port, state_->layout.index); });
+  return state_->read_pool([this](Port& port) { return sample_index(port, state_->layout); });
 }
 
 Result<CheckReport> Inspector::check() {

@@ -2,15 +2,14 @@
 
 #include <algorithm>
 
+#include "core/index/index_sample.h"
 #include "core/index/tenant_hashes.h"
 
 namespace rackpool {
 namespace {
 
-constexpr std::uint64_t kMinLoadBucketCount = 1024;
-constexpr std::uint64_t kMaxLoadBucketCount = 65536;
+constexpr std::uint64_t kMaxLoadRowCount = 65536 / kSampleStratumCount;
 
-// Keys are spread by a seeded hash, so the first buckets are a uniform sample of the values.
 struct IndexSample {
   struct Entry {
     Slot slot;
@@ -35,14 +34,12 @@ IndexSample load_index_sample(Port& port, const Layout& layout, std::uint64_t er
   // The next bucket may hold a value of the maximum size, even if none has so far.
   double square_sum = static_cast<double>(kMaxValueBytes) * kMaxValueBytes;
   std::vector<std::uint64_t> words;
-  for (std::uint64_t bucket_count = 0;;) {
+  for (std::uint64_t bucket_count = 0, row_count = 0;;) {
     const std::uint64_t first_position = bucket_count * kWordsPerLine;
-    const std::uint64_t load_count =
-        std::min(std::clamp(bucket_count, kMinLoadBucketCount, kMaxLoadBucketCount),
-                 layout.index.bucket_count - bucket_count);
-    words.resize(load_count * kWordsPerLine);
-    port.load_words(layout.index.offset + first_position * kWordBytes, words);
-    bucket_count += load_count;
+    const std::uint64_t load_row_count = std::clamp<std::uint64_t>(row_count, 1, kMaxLoadRowCount);
+    load_sample_rows(port, layout, row_count, load_row_count, words);
+    row_count += load_row_count;
+    bucket_count += words.size() / kWordsPerLine;
     for (std::size_t index = 0; index < words.size(); ++index) {
       const Slot slot(words[index]);
       if (!holds_value(layout, slot)) continue;

@@ -201,6 +201,16 @@ std::uint64_t EmulatedPort::fetch_add(PoolOffset offset, std::uint64_t addend) {
   return is_mapping_attached() ? previous : kAllOnes;
 }
 
+void EmulatedPort::load_word_ranges(std::span<const LineRead> reads) {
+  const MappingAccessScope scope(get_link());
+  while (!reads.empty() && can_access_mapping() &&
+         device_->is_line_range(reads.front().offset, reads.front().bytes.size())) {
+    device_->read_lines(get_incarnation(), reads.front());
+    reads = reads.subspan(1);
+  }
+  if (!reads.empty()) metered_link_.read_lines(reads);
+}
+
 void EmulatedPort::load_word_lines(std::span<const PoolOffset> lines,
                                    std::span<std::uint64_t> words) {
   const MappingAccessScope scope(get_link());

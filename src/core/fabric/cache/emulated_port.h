@@ -48,6 +48,7 @@ class EmulatedPort final : public Port {
   [[nodiscard]] std::uint64_t compare_exchange(PoolOffset offset, std::uint64_t expected,
                                                std::uint64_t desired) override;
   std::uint64_t fetch_add(PoolOffset offset, std::uint64_t addend) override;
+  void load_word_ranges(std::span<const LineRead> reads) override;
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override;
   std::uint64_t load_word_after_lines(std::span<const PoolOffset> lines,
                                       std::span<std::uint64_t> words,

@@ -1,0 +1,30 @@
+# A tenant that erased the first keys of a scan escaped both quotas
+
+**Found by** the model-run test of the core.
+
+**Symptom.** After each refusal, a cache erased the first 1,000 or 2,000 keys of a scan. Under a quota of 25% it saved 976 MiB instead of 256, and
+262,144 keys instead of 73,728. Another tenant then saved no bytes, or half of its keys.
+
+**Cause.** Both quotas and `Inspector::estimate_index_usage` sampled the first buckets of the index, and a scan visits those first.
+
+**Fix.** All three use `core/index/index_sample.h`. It divides the index into 1,024 strata and takes the same number of buckets from each, in one
+batch of loads. The numbers of sampled buckets are unchanged. The same script now gives 249 to 251 MiB and 72,707 to 74,265 keys on `file`, `tcp` and
+`native`. In 600 rounds of eviction with values of 500 kB, the tenant was refused at 238 to 256 MiB.
+
+The sample is still the same in each call. New random buckets were not built: a refusal rests on a new sample, so a tenant that retries would be
+admitted by each underestimate, and the key quota could no longer reuse the tenants of unchanged slots. A tenant that finds the sampled keys from its
+refusals, and erases only those, can therefore still exceed a quota.
+
+**Test.** `ScanOrderEvictionTest` and `IndexSampleTest`. `SectionQuotaTest`, which is expected to fail, needs keys outside the sample, and now selects
+them by the sample's rows. `SkewedIndexQuotaTest` has two more cases that do so.
+
+**Cost.** No format changes. Over `tcp`, a batch of ranges does not use the sparse encoding, so empty slots are transferred too, and a load of 4 MiB
+fills the pipeline twice. These are the median times of a refused put in three alternating runs, on loopback on a loaded machine:
+
+| Transport, pool and values | Before (ms) | After (ms) |
+|---|---|---|
+| `file`, 64 MiB, 8 bytes | 0.03 to 0.06 | 0.07 to 0.08 |
+| `file`, 1 GiB, 16 kB | 4.8 to 4.9 | 5.2 to 6.3 |
+| `tcp`, 64 MiB, 8 bytes | 0.22 to 0.24 | 0.30 to 0.33 |
+| `tcp`, 1 GiB, 16 kB | 9.4 to 10.2 | 11.8 to 19.3 |
+| `tcp`, 1 GiB, 500 kB | 16.5 to 18.8 | 35.0 to 36.8 |

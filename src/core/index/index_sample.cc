@@ -1,0 +1,52 @@
+#include "core/index/index_sample.h"
+
+#include <algorithm>
+
+#include "core/index/slot.h"
+
+namespace rackpool {
+
+std::vector<PoolRange> get_sample_ranges(const Layout& layout, std::uint64_t first_row,
+                                         std::uint64_t row_count) {
+  std::vector<PoolRange> ranges;
+  const auto append_buckets = [&](std::uint64_t first_bucket, std::uint64_t bucket_count) {
+    if (bucket_count == 0) return;
+    const PoolOffset offset = layout.index.get_bucket_offset(first_bucket);
+    if (ranges.empty() || ranges.back().offset + ranges.back().size != offset)
+      ranges.push_back({offset, 0});
+    ranges.back().size += bucket_count * kLineBytes;
+  };
+  for (std::uint64_t stratum = 0; stratum < kSampleStratumCount; ++stratum) {
+    const std::uint64_t begin = stratum * layout.index.bucket_count / kSampleStratumCount;
+    const std::uint64_t size =
+        (stratum + 1) * layout.index.bucket_count / kSampleStratumCount - begin;
+    if (first_row >= size) continue;
+    const std::uint64_t start =
+        reduce_to_range(mix_bits(layout.parameters.hash_seed + stratum), size);
+    const std::uint64_t position = (start + first_row) % size;
+    const std::uint64_t count = std::min(row_count, size - first_row);
+    // The rows wrap around at the end of the stratum.
+    const std::uint64_t unwrapped_count = std::min(count, size - position);
+    append_buckets(begin, count - unwrapped_count);
+    append_buckets(begin + position, unwrapped_count);
+  }
+  return ranges;
+}
+
+void load_sample_rows(Port& port, const Layout& layout, std::uint64_t first_row,
+                      std::uint64_t row_count, std::vector<std::uint64_t>& words) {
+  const std::vector<PoolRange> ranges = get_sample_ranges(layout, first_row, row_count);
+  std::uint64_t total_bytes = 0;
+  for (const PoolRange& range : ranges) total_bytes += range.size;
+  words.resize(total_bytes / kWordBytes);
+  MutableBytes output = std::as_writable_bytes(std::span(words));
+  std::vector<LineRead> reads;
+  reads.reserve(ranges.size());
+  for (const PoolRange& range : ranges) {
+    reads.push_back({range.offset, output.first(range.size)});
+    output = output.subspan(range.size);
+  }
+  if (!reads.empty()) port.load_word_ranges(reads);
+}
+
+}  // namespace rackpool
