@@ -12,8 +12,11 @@ batch of loads. The numbers of sampled buckets are unchanged. The same script no
 `native`. In 600 rounds of eviction with values of 500 kB, the tenant was refused at 238 to 256 MiB.
 
 The sample is still the same in each call. New random buckets were not built: a refusal rests on a new sample, so a tenant that retries would be
-admitted by each underestimate, and the key quota could no longer reuse the tenants of unchanged slots. A tenant that finds the sampled keys from its
-refusals, and erases only those, can therefore still exceed a quota.
+admitted by each underestimate, and the key quota could no longer reuse the tenants of unchanged slots.
+
+**Still open.** Refusals reveal which keys are sampled. A tenant that erased only its newest value of 16 kB after each refusal reached 259 MiB of 256
+after 500 refusals, and 333 MiB after 4,000. With the newest 100 values it stayed within 254 MiB for 300 refusals.
+`IndexSampleTest.KeysOutsideTheSampleCountTowardsTheQuota` is expected to fail.
 
 **Test.** `ScanOrderEvictionTest` and `IndexSampleTest`. `SectionQuotaTest`, which is expected to fail, needs keys outside the sample, and now selects
 them by the sample's rows. `SkewedIndexQuotaTest` has two more cases that do so.

@@ -1,6 +1,10 @@
 // Estimates from the index, after a client has erased the first keys of a scan.
 #include "core/index/index_sample.h"
 
+#include <gtest/gtest-spi.h>
+
+#include <set>
+
 #include "core/node/access.h"
 #include "core/node/member.h"
 #include "core/rack_fixture.h"
@@ -97,6 +101,31 @@ TEST_F(IndexSampleTest, EachBucketIsInExactlyOneRow) {
       EXPECT_THAT(read_counts, testing::Each(1)) << bucket_count << " buckets, " << row_count;
     }
   }
+}
+
+// Expected to fail: see journal/scan-order-eviction-bypassed-quotas.md. A tenant that erases its
+// newest key after each refusal tends to keep such keys.
+TEST_F(IndexSampleTest, KeysOutsideTheSampleCountTowardsTheQuota) {
+  constexpr std::size_t kMaxKeyCount = 65'536 * 9 / 8 / 10;
+  create_rack({.index_capacity = 65'536, .tenant_quota_percent = 10});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const Layout& layout = detail::Access::get_member(node)->layout;
+  std::set<PoolOffset> sampled_buckets;
+  for (const PoolRange& range : get_sample_ranges(layout, 0, 1)) {
+    for (std::uint64_t position = 0; position < range.size; position += kLineBytes)
+      sampled_buckets.insert(range.offset + position);
+  }
+  const auto is_sampled = [&](PoolOffset bucket) { return sampled_buckets.contains(bucket); };
+  bool is_refused = false;
+  for (std::size_t index = 0, key_count = 0; !is_refused && key_count < 2 * kMaxKeyCount; ++index) {
+    const std::string name = std::to_string(index);
+    const Probe probe(layout, ObjectKind::value, {"tenant", name});
+    if (std::ranges::any_of(probe.buckets.lines, is_sampled)) continue;
+    is_refused = !session.put(probe.key, to_bytes("value"));
+    ++key_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 }  // namespace
