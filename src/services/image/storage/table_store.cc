@@ -21,6 +21,8 @@ constexpr std::uint64_t kMaxTableBytes = std::uint64_t{16} << 30;
 constexpr std::size_t kCopyBufferBytes = page_cache::kMaxPageBatchSize * kPageBytes;
 // Cached tables leave a tenth of the file system free, or this much.
 constexpr std::uint64_t kMaxReservedBytes = 1 << 30;
+// A table that keeps its private copy is also safe from later failures of the disk.
+constexpr std::size_t kRetainedCopyBytes = 64 << 20;
 
 std::vector<fs::path> list_table_files(const fs::path& directory) {
   std::error_code error;
@@ -146,6 +148,7 @@ Result<MappedTable> TableStore::create_table(const std::string& name,
   RACKPOOL_TRY(file.commit(Durability::process_crash));
   stored_bytes_ += table.get_bytes().size();
   if (const auto hold = find_hold(name)) hold->table = table;
+  track_private_copy(name, table);
   return table;
 }
 
@@ -197,6 +200,7 @@ std::optional<MappedTable> TableStore::find_on_disk(const std::string& name) {
   if (has_error(table, ErrorCode::corrupt)) delete_file(directory_ / name);
   if (!table) return std::nullopt;
   if (hold) hold->table = *table;
+  track_private_copy(name, *table);
   return *table;
 }
 
@@ -273,6 +277,35 @@ bool TableStore::delete_unused_tables(
       std::erase_if(paths, [&](const fs::path& path) { return holds_.contains(path.filename()); });
   for (const fs::path& path : paths) delete_file(path);
   return held_count == 0;
+}
+
+void TableStore::track_private_copy(const std::string& name, const MappedTable& table) {
+  if (const auto& mapping = table.get_mapping(); mapping && mapping->has_private_copy()) {
+    private_copies_.emplace_back(name, mapping);
+  }
+}
+
+void TableStore::release_private_copies(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  std::erase_if(private_copies_, [](const auto& entry) { return entry.second.expired(); });
+  for (auto count = private_copies_.size(); count > 0 && !stop_token.stop_requested(); --count) {
+    if (TableMapping::get_private_copy_bytes() <= kRetainedCopyBytes) return;
+    // Other threads only append entries.
+    const auto entry = private_copies_.begin();
+    lock.unlock();
+    Status status;
+    if (const auto mapping = entry->second.lock()) {
+      status = mapping->release_private_copy(directory_ / entry->first);
+    }
+    const bool is_permanent = has_error(status, ErrorCode::corrupt);
+    if (is_permanent) spdlog::warn("keeping a table in memory: {}", status.error().describe());
+    lock.lock();
+    if (status || is_permanent) {
+      private_copies_.erase(entry);
+    } else {
+      private_copies_.splice(private_copies_.end(), private_copies_, entry);
+    }
+  }
 }
 
 Status TableStore::reserve_space(std::uint64_t size) {

@@ -8,9 +8,11 @@
 #pragma once
 
 #include <filesystem>
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -57,6 +59,9 @@ class TableStore {
   // because it is held. One thread calls it at a time.
   [[nodiscard]] bool delete_unused_tables(
       const std::function<std::set<std::string>()>& list_used_names);
+  // While the private copies of mapped tables exceed 64 MiB, frees the oldest whose bytes the disk
+  // holds. It waits for the disk. One thread calls it at a time.
+  void release_private_copies(const std::stop_token& stop_token);
 
   [[nodiscard]] std::uint64_t get_damaged_table_count() const { return damaged_table_count_; }
 
@@ -76,7 +81,7 @@ class TableStore {
 
   // Checks the table's checksum, and reports a mismatch.
   [[nodiscard]] Result<MappedTable> map_table(const std::string& name, int descriptor);
-  // Deletes cached tables until `size` more bytes fit. This and the next five require `mutex_`.
+  // Deletes cached tables until `size` more bytes fit. This and the next six require `mutex_`.
   [[nodiscard]] Status reserve_space(std::uint64_t size);
   [[nodiscard]] Status check_tenant_share(const std::string& tenant,
                                           std::uint64_t added_bytes) const;
@@ -86,6 +91,7 @@ class TableStore {
                                                       const std::string& tenant);
   [[nodiscard]] std::shared_ptr<HeldTable> find_hold(const std::string& name) const;
   void delete_file(const std::filesystem::path& path);
+  void track_private_copy(const std::string& name, const MappedTable& table);
   [[nodiscard]] Result<std::optional<Head>> read_head(const std::string& name);
   // Fails with `not_found` if a page is absent.
   [[nodiscard]] Status copy_from_pool(const std::string& name, const Head& head, int descriptor);
@@ -99,6 +105,8 @@ class TableStore {
   // Also orders the renames and deletions in `directory_`.
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<HeldTable>> holds_;
+  // The mappings that have not been compared with the disk yet, with their tables' names.
+  std::list<std::pair<std::string, std::weak_ptr<TableMapping>>> private_copies_;
   std::uint64_t stored_bytes_ = 0;
 };
 
