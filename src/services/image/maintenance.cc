@@ -62,8 +62,13 @@ void Maintenance::update_protector() {
   std::transform(chains.begin(), chains.end(), idle_flags.begin(),
                  std::mem_fn(&detail::ChainState::is_idle));
   const std::pair state(change_count, std::move(idle_flags));
+  const bool has_closed_chain =
+      change_count - protector_state_.first != chains.size() - chain_count;
   if (std::exchange(protector_state_, state) == state) return;
   protector_.set_chains(chains);
+  // Until now, the protector could copy a closed chain's tables to the disk after their deletion.
+  // As after a failed pull, no record uses them.
+  if (has_closed_chain) collector_.report_failed_pull();
   steps_since_update_ = 0;
 }
 
