@@ -171,6 +171,17 @@ TEST_F(ChainTest, ReadWithoutThePoolAndTheRegistryWaitsForEitherUntilTheTimeout)
               FailsWith(ErrorCode::io_error, "503"));
 }
 
+TEST_F(ChainTest, WorkingRegistryIsUsedHoweverLongAReadHasWaited) {
+  options_.retry_timeout = 1h;
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  evict_all_pages();
+  std::array<std::byte, 1> output{};
+  EXPECT_THAT(
+      chain.read(find_range(chain, file_.path, output), std::chrono::steady_clock::now() - 1h),
+      IsOk());
+}
+
 TEST_F(ChainTest, TimeoutCountsFromTheArrivalOfARead) {
   options_.retry_timeout = 1h;
   start_rack(1);
@@ -179,10 +190,7 @@ TEST_F(ChainTest, TimeoutCountsFromTheArrivalOfARead) {
     std::array<std::byte, 1> output{};
     return chain.read(find_range(chain, file_.path, output), std::chrono::steady_clock::now() - 1h);
   };
-  // A working registry is used however long the read has waited.
-  evict_all_pages();
-  EXPECT_THAT(read_expired(), IsOk());
-
+  // The registry has served no read since the arrival.
   evict_all_pages();
   registry_.set_available(false);
   EXPECT_THAT(read_expired(), FailsWith(ErrorCode::io_error, "503"));

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "core/base/errors.h"
+#include "image/merged_tree.h"
 #include "image/store_fixture.h"
 #include "services/support/retry_timeout.h"
 
@@ -184,6 +185,37 @@ TEST_F(RefetcherTest, ShortStallAfterALongTransferFailsNoRead) {
     response.chunk_delay = 50ms;
   });
   EXPECT_THAT(verify_refetched_files(chain, TestLayer({layer.entries.back()})), IsOk());
+}
+
+TEST_F(RefetcherTest, LongPrefixFromARegistryThatIgnoresRangesFailsNoRead) {
+  options_.retry_timeout = 4s;
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  evict_all_pages();
+  // The last span begins after about 3 MiB, which take over 5 s.
+  registry_.set_layer_hook([this](const MockRequest&, MockResponse& response) {
+    response = {.body = layer_.blob, .chunk_delay = 7ms};
+  });
+  EXPECT_THAT(verify_refetched_files(chain, TestLayer({layer_.entries.back()})), IsOk());
+}
+
+TEST_F(RefetcherTest, LongWaitBehindServedReadsFailsNoRead) {
+  options_.retry_timeout = 60s;
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  evict_all_pages();
+  const auto arrival_time = Clock::now() - 2 * options_.retry_timeout;
+  ASSERT_THAT(verify_refetched_files(chain, TestLayer({layer_.entries.front()})), IsOk());
+  // Without a byte for 1 s, a fetch has stalled.
+  registry_.set_layer_hook(
+      [](const MockRequest&, MockResponse&) { std::this_thread::sleep_for(1500ms); });
+  const MergedTree tree(chain.get_tree());
+  const TarEntry& entry = layer_.entries.back();
+  std::string bytes(entry.contents.size(), '\0');
+  const auto output = std::as_writable_bytes(std::span(bytes));
+  ASSERT_THAT(chain.read(tree.find_file(entry.path).value()->get_range(0, output), arrival_time),
+              IsOk());
+  EXPECT_EQ(bytes, entry.contents);
 }
 
 TEST_F(RefetcherTest, LongWaitForAnotherNodeAfterAnOutageFailsNoRead) {

@@ -37,7 +37,8 @@ class Chain {
 
   // Fetches missing pages from the registries of the tenants that `list_tenants` returns, in that
   // order; by default, from those of the chain's tenant. A waiting read calls it repeatedly. The
-  // retry timeout counts from `arrival_time`.
+  // retry timeout counts from `arrival_time`, or from a page that the registry has served between
+  // then and this call.
   [[nodiscard]] Status read(const ImageRange& range,
                             TimePoint arrival_time = std::chrono::steady_clock::now(),
                             const TenantLister& list_tenants = {}) const;

@@ -22,7 +22,8 @@
 namespace rackpool::registry {
 
 // Receives consecutive parts of a blob on the calling thread, each byte once, retries included. It
-// may block. An error ends the transfer, and is returned unchanged.
+// may block. An error ends the transfer, and is returned unchanged. An empty part reports progress
+// through the bytes before the range, which a registry that ignores ranges sends first.
 using BlobSink = std::function<Status(Bytes)>;
 
 struct ByteRange {

@@ -114,14 +114,15 @@ bool BlobDownload::read_body(Bytes bytes) {
                                        " bytes that the manifest states"));
   }
   const std::uint64_t end = std::min(response_offset_, get_end_offset());
-  if (end > next_offset_) {
+  if (next_offset_ < get_end_offset()) {
+    const Bytes part =
+        end > next_offset_ ? bytes.subspan(next_offset_ - start, end - next_offset_) : Bytes();
     // The caller is libcurl, which an exception must not unwind.
-    const Bytes part = bytes.subspan(next_offset_ - start, end - next_offset_);
     if (Status status = catch_exceptions([&] { return sink_(part); }); !status) {
       failure_ = Failure{std::move(status.error()), Failure::Scope::call};
       return false;
     }
-    next_offset_ = end;
+    next_offset_ += part.size();
   }
   // A response that ends with the range is read to its end, which keeps its connection.
   return response_offset_ <= get_end_offset();

@@ -122,8 +122,13 @@ bool Refetcher::has_read_expired(const Read& read, const Source& source) {
   const TimePoint now = Clock::now();
   const TimePoint arrival_time = read.request.arrival_time;
   pauses_.record_poll(now);
-  return source.timeout.has_expired(
-      arrival_time, read.timeout_extension + pauses_.sum_pauses_since(arrival_time), now);
+  // A wait behind reads that the source has served is no outage.
+  const Duration queue_duration =
+      std::max(std::min(source.delivery_time.load(), read.start_time), arrival_time) - arrival_time;
+  return source.timeout.has_expired(arrival_time,
+                                    queue_duration + read.timeout_extension +
+                                        pauses_.sum_pauses_since(arrival_time + queue_duration),
+                                    now);
 }
 
 Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request,
@@ -276,6 +281,10 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
     is_serving = true;
     finish_fetch(candidate, {});
   };
+  const auto record_and_deliver = [&](const Digest& digest, Bytes page) {
+    candidate.source->delivery_time = Clock::now();
+    deliver_page(digest, page);
+  };
   const auto fetch_page = [&](registry::EndpointSelection& selection) {
     const Status result =
         candidate.fetcher->fetch_page({.source_name = origin.get_name(),
@@ -283,7 +292,7 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
                                        .tenant = origin.record->tenant,
                                        .fetch_range = std::bind_front(fetch_range, &selection),
                                        .page_index = page_index,
-                                       .on_page = std::bind_front(&Refetcher::deliver_page, this),
+                                       .on_page = record_and_deliver,
                                        .on_wait = record_progress,
                                        .on_holder_progress = [&] { fetch.record_bytes(); },
                                        .on_blob_lock_wait = extend_due_time,

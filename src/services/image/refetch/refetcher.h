@@ -55,6 +55,8 @@ class Refetcher {
     std::optional<std::vector<std::byte>> bytes;
     // The greatest Fetch::transfer_duration, not the sum, so that endless retries still time out.
     Duration timeout_extension{};
+    // Since its arrival, the request has waited in a queue or for its earlier pages.
+    TimePoint start_time = std::chrono::steady_clock::now();
   };
   struct Fetch {
     // From then on, reads also use their next source.
@@ -93,6 +95,8 @@ class Refetcher {
     bool is_degraded = false;
     // As in LayerSource::try_credentials.
     std::atomic<bool> needs_helper{false};
+    // When one of its fetches last produced a page.
+    std::atomic<TimePoint> delivery_time{TimePoint::min()};
     RetryTimeout timeout;
   };
   template <typename T>

@@ -121,7 +121,7 @@ Status SpanReader::read_span(std::size_t span_index, const RangeSource& source,
   };
   decoder = create_decoder(table_.summary.compression, options);
   const auto decode_bytes = [&](Bytes bytes) {
-    return assembler.is_done() ? Status{} : decoder->decode(bytes);
+    return bytes.empty() || assembler.is_done() ? Status{} : decoder->decode(bytes);
   };
 
   const std::uint64_t blob_bytes = table_.summary.blob_bytes;
