@@ -100,7 +100,8 @@ Result<AllocationRequest> SessionWriter::make_request(ObjectKind kind, const Key
 }
 
 std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may_wait,
-                                          Status& status, Duration* atomic_wait_duration) {
+                                          Status& status, Duration* atomic_wait_duration,
+                                          Refusals* refusals) {
   const Commit& first = publishes[0].commit;
   if (member_.index_quota.needs_sample() && first.probe.get_kind() == ObjectKind::value)
       [[unlikely]] {
@@ -122,10 +123,15 @@ std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may
     max_block_bytes = std::max<std::uint64_t>(max_block_bytes, next.object.get_block_bytes());
   }
   if (request.kind == ObjectKind::value && atomic_wait_duration == nullptr) {
+    const bool confirms_refusal =
+        may_wait && (refusals == nullptr || !refusals->over_quota_tenants.contains(request.tenant));
     status = member_.allocator.charge_quota(
-        {request.tenant, request.bytes, max_block_bytes, sections_.is_open(), may_wait},
+        {request.tenant, request.bytes, max_block_bytes, sections_.is_open(), confirms_refusal},
         quota_writer_);
-    if (!status) return count;
+    if (!status) {
+      if (refusals != nullptr) refusals->over_quota_tenants.insert(request.tenant);
+      return count;
+    }
   }
   // A host can map a page only if its bytes start at a multiple of the processor's page size.
   if (request.kind == ObjectKind::page && member_.layout.parameters.pin_plane_count != 0 &&
@@ -148,7 +154,10 @@ std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may
   Result<PoolOffset> offset = member_.allocator.append(
       appender_, request, write_objects,
       atomic_wait_duration != nullptr ? *atomic_wait_duration : wait_duration);
-  if (!offset) status = tl::unexpected(std::move(offset.error()));
+  if (!offset) {
+    status = tl::unexpected(std::move(offset.error()));
+    if (refusals != nullptr) refusals->is_pool_full = true;
+  }
   return count;
 }
 
@@ -194,16 +203,16 @@ Status SessionWriter::erase(ObjectKind kind, const Key& key,
 Status SessionWriter::put_batch(std::span<Write> writes) {
   member_.port.register_thread();
   if (writes.empty()) return member_.check_attached();
-  bool may_wait = true;
+  Refusals refusals;
   for (std::size_t first = 0; first < writes.size();)
-    first += put_group(writes.subspan(first), may_wait);
+    first += put_group(writes.subspan(first), refusals);
   for (const Write& write : writes) {
     if (!write.result) return tl::unexpected(write.result.error());
   }
   return {};
 }
 
-std::size_t SessionWriter::put_group(std::span<Write> writes, bool& may_wait) {
+std::size_t SessionWriter::put_group(std::span<Write> writes, Refusals& refusals) {
   const Layout& layout = member_.layout;
   const std::size_t max_count =
       std::min(writes.size(), member_.port.is_direct() ? kDirectGroupSize : kMaxGroupSize);
@@ -242,7 +251,8 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, bool& may_wait) {
     member_.port.prefetch_lines(publish.commit.probe.buckets.lines);
   while (!remaining.empty()) {
     Status status;
-    std::size_t count = append_objects(remaining, may_wait, status);
+    std::size_t count =
+        append_objects(remaining, !refusals.is_pool_full, status, nullptr, &refusals);
     if (status) {
       while (status && count < remaining.size()) {
         const std::size_t next_count = append_objects(remaining.subspan(count), false, status);
@@ -250,7 +260,6 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, bool& may_wait) {
       }
       commit_group(remaining.first(count));
     } else {
-      may_wait = false;
       quota_writer_.end_writes();
       for (const Publish& publish : remaining.first(count))
         publish.write->result = tl::unexpected(status.error());

@@ -1,6 +1,8 @@
 // A session's publishes and erases, for values and pages alike.
 #pragma once
 
+#include <set>
+
 #include "core/index/index_writer.h"
 #include "core/index/key_reservation.h"
 #include "core/index/object_writer.h"
@@ -53,18 +55,27 @@ class SessionWriter {
     int sampled_count = 0;
   };
 
+  // What has been refused in one call, so that a batch does not wait in vain for each write.
+  struct Refusals {
+    // After a refusal for lack of space, no write waits.
+    bool is_pool_full = false;
+    // Their writes still wait for space, but not for their quota.
+    std::set<std::string_view> over_quota_tenants;
+  };
+
   // Sets all of `publish` but the offset of its object.
   void prepare_publish(Publish& publish, ObjectKind kind, const Key& key, KeyHasher& hasher,
                        Bytes value, const std::optional<Version>& expected);
   // Allocates one range for as many of the first `publishes` as may share it, and writes their
   // objects. Returns their count, also if the allocation has failed with `status`. It first
   // charges values to their tenant's quota, unless they are part of an atomic publish. That passes
-  // `atomic_wait_duration`, the sum of its waits for space.
+  // `atomic_wait_duration`, the sum of its waits for space. A batch passes `refusals`, to which a
+  // failure is added.
   std::size_t append_objects(std::span<Publish> publishes, bool may_wait, Status& status,
-                             Duration* atomic_wait_duration = nullptr);
-  // Performs a non-empty prefix of `writes`, and returns its size. A refusal clears `may_wait`, so
-  // that a batch does not wait in vain for each write.
-  std::size_t put_group(std::span<Write> writes, bool& may_wait);
+                             Duration* atomic_wait_duration = nullptr,
+                             Refusals* refusals = nullptr);
+  // Performs a non-empty prefix of `writes`, and returns its size.
+  std::size_t put_group(std::span<Write> writes, Refusals& refusals);
   // Sets the outcome `conflict` where a condition already fails, so that no object is written: a
   // slot of a torn file may reference any object of its key. Returns whether there is any.
   bool check_conditions(std::span<Publish> publishes);
