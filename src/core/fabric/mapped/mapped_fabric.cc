@@ -344,6 +344,9 @@ class MappedFabric final : public EmulatedFabric {
     RACKPOOL_ASSIGN(mapping, PoolMapping::create(pool_->file, PoolMapping::Access::port_words));
     RACKPOOL_TRY(mapping->modify_switch_state<FaultState>(
         mapping->get_fault_state(node_id), [&](FaultState& state) {
+          // Without a writer no node is left to detach, and the checksum of a stopped file covers
+          // the port word. A node that attaches later finds the fault.
+          if (!pool_->file.has_writer()) return state.apply_fault(fault, amount);
           return state.inject(mapping->get_device(), node_id, fault, amount);
         }));
     return mapping->check_intact();

@@ -63,6 +63,8 @@ class Host {
   // was replaced or has lost its memory. The result for kFencerLock may have no addresses.
   [[nodiscard]] virtual Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) = 0;
   [[nodiscard]] virtual bool is_locked(Incarnation incarnation) const = 0;
+  // Whether the pool is a cleanly stopped file, which `map_pool_for_server` marks as in use.
+  [[nodiscard]] virtual bool is_pool_stopped() const { return false; }
   // Returns a writable mapping. Fails with `conflict` while a process of this host has one.
   [[nodiscard]] virtual Result<std::unique_ptr<Mapping>> map_pool_for_server() = 0;
 };

@@ -354,13 +354,21 @@ Status NativeFabric::confirm_host_fence(std::string_view host_name) {
 }
 
 Status NativeFabric::confirm_server_fence() {
+  const bool was_stopped = host_->is_pool_stopped();
   RACKPOOL_ASSIGN(mapping, host_->map_pool_for_server());
+  Status status = end_server_claims(*mapping);
+  // A file that stays marked as in use would not open after a restart of the host.
+  if (was_stopped) RACKPOOL_TRY(mapping->persist());
+  return status;
+}
+
+Status NativeFabric::end_server_claims(const Mapping& mapping) {
   std::vector<HostEntry> hosts = host_table_.load_hosts();
   std::erase_if(hosts, std::not_fn(&HostEntry::has_claim));
   if (observe_change(layout_.log_header))
     return make_error(ErrorCode::conflict, "the pool process is still running");
   RACKPOOL_TRY(host_table_.check_hosts_are_silent(hosts));
-  revoke_version_one_claim(*host_, *mapping);
+  revoke_version_one_claim(*host_, mapping);
   for (const HostEntry& host : hosts)
     host_table_.store_field(host.index, &HostRecord::claim_end_mark, ~host.claim);
   return {};

@@ -82,6 +82,8 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   [[nodiscard]] bool observe_change(std::uint64_t position) const;
   [[nodiscard]] Status free_port(const PortLine& line) const;
   [[nodiscard]] Status confirm_server_fence();
+  // `mapping` is from `map_pool_for_server`.
+  [[nodiscard]] Status end_server_claims(const Mapping& mapping);
 
   Role role_;
   std::shared_ptr<Host> host_;

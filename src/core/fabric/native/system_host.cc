@@ -170,6 +170,8 @@ class SystemHost final : public Host {
     return file_.is_incarnation_locked(incarnation);
   }
 
+  [[nodiscard]] bool is_pool_stopped() const override { return file_.is_stopped_cleanly(); }
+
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     RACKPOOL_ASSIGN(locked_file, reopen_file());
     // `locked_file` does not report a write-back error that was reported before it was opened.

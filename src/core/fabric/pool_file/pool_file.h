@@ -136,6 +136,8 @@ class PoolFile {
   // Whether `verify_state` fails only because version 0.1.0 did not mark the file when its last
   // node left. The machine may have lost power before it wrote the file, which may thus be torn.
   [[nodiscard]] bool is_stopped_without_mark() const;
+  // Whether the file has the synchronised mark and passes `verify_checksum`.
+  [[nodiscard]] bool is_stopped_cleanly() const;
   // Writes the file to its file system. A failure is recorded as in `record_write_errors`.
   [[nodiscard]] Status synchronise() const;
   // If a write-back has failed since this description was opened, the file cannot be marked as

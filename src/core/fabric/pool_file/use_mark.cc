@@ -269,6 +269,13 @@ bool PoolFile::is_stopped_without_mark() const {
   return has_revoked_port;
 }
 
+bool PoolFile::is_stopped_cleanly() const {
+  if (device_) return false;
+  const Result<UseMark> mark = read_mark(*this);
+  const Result<UseMark> in_use_mark = make_in_use_mark();
+  return mark && in_use_mark && has_checksum(*mark, *in_use_mark) && verify_checksum();
+}
+
 Status PoolFile::mark_in_use(FilePreparer prepare_file) const {
   if (device_) return {};
   // The pool may have moved between `open` and the caller's lock, which prevents any later move.
