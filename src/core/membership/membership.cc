@@ -332,8 +332,13 @@ void Membership::update_safe_epoch(const ReplicaValues& replicas, const LeaseSca
 }
 
 void Membership::scan_leases(Epoch epoch, const ReplicaValues& safe_epochs) {
-  std::optional<LeaseScan> scan =
-      scanner_.scan(epoch, {history_.get_deadline_epoch(), lease_history_.get_deadline_epoch()});
+  // The histories start at the join, so a node that has just joined can only count epochs.
+  const DeadlineEpochs deadlines{
+      std::max(history_.get_deadline_epoch(),
+               timing_.compute_deadline_epoch(epoch, timing_.max_heartbeat_age)),
+      std::max(lease_history_.get_deadline_epoch(),
+               timing_.compute_deadline_epoch(epoch, timing_.max_lease_age))};
+  std::optional<LeaseScan> scan = scanner_.scan(epoch, deadlines);
   if (!scan) return;
   update_safe_epoch(safe_epochs, *scan);
   // No block is reused until that node renews or is fenced, so a dead one gets no more time.
