@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "core/base/errors.h"
 #include "services/image/storage/pool_access.h"
@@ -70,8 +71,13 @@ Status Catalog::load_records() {
   for (const std::filesystem::path& path : paths) {
     const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file) return make_system_error(concatenate("cannot open ", path));
-    RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
-    auto record = decode_record(bytes);
+    const auto bytes = daemon::read_descriptor(file.get(), path.native(), SIZE_MAX);
+    // The error may be transient, so the file stays.
+    if (!bytes) {
+      spdlog::warn("ignoring an image record: {}", bytes.error().describe());
+      continue;
+    }
+    auto record = decode_record(*bytes);
     if (!record || make_record_name(*record) != path.filename()) {
       spdlog::warn("deleting the incomplete or damaged image record {}", path.native());
       std::filesystem::remove(path, error);
@@ -323,13 +329,22 @@ std::vector<RecordPointer> Catalog::list_records() const {
 Status Catalog::sync_records() {
   const std::lock_guard sync_lock(sync_mutex_);
   std::unique_lock lock(mutex_);
+  for (; !unwritten_names_.empty(); unwritten_names_.erase(unwritten_names_.begin())) {
+    const auto entry = entries_.find(*unwritten_names_.begin());
+    if (entry != entries_.end()) RACKPOOL_TRY(store_record(*entry->second.record));
+  }
   std::set<std::string> names = std::exchange(unsynced_names_, {});
   if (names.empty()) return {};
   lock.unlock();
   const auto sync_files = [&] {
     for (const std::string& name : names) {
       Status status = sync_file(directory_ / name);
-      if (!status && !has_error(status, ErrorCode::not_found)) return status;
+      if (status || has_error(status, ErrorCode::not_found)) continue;
+      const std::lock_guard failure_lock(mutex_);
+      unwritten_names_.insert(name);
+      if (std::has_single_bit(++sync_failure_count_))
+        spdlog::warn("an image record will be written again: {}", status.error().describe());
+      return status;
     }
     return sync_file(directory_);
   };

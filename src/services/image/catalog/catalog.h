@@ -97,6 +97,9 @@ class Catalog {
   std::set<std::string> obsolete_names_;
   std::set<std::string> inherited_names_;
   std::set<std::string> unsynced_names_;
+  // After a failed fsync, the next one succeeds without writing, so these need a new file.
+  std::set<std::string> unwritten_names_;
+  std::uint64_t sync_failure_count_ = 0;
   std::uint64_t last_sequence_ = 0;
 };
 
