@@ -7,9 +7,12 @@
 
 **Cause.** Both quotas and `Inspector::estimate_index_usage` sampled the first buckets of the index, and a scan visits those first.
 
-**Fix.** All three use `core/index/index_sample.h`. It divides the index into 1,024 strata and takes the same number of buckets from each, in one
+**Fix.** All three use `core/index/index_sample.h`. It divides the index into 64 strata and takes the same number of buckets from each, in one
 batch of loads. The numbers of sampled buckets are unchanged. The same script now gives 249 to 251 MiB and 72,707 to 74,265 keys on `file`, `tcp` and
 `native`. In 600 rounds of eviction with values of 500 kB, the tenant was refused at 238 to 256 MiB.
+
+The figures in this file are those of a first version with 1,024 strata. It made a node map 66 MB of a large index, and failed
+`BackgroundWorkTest.CleanLeaveOfWriterCausesNoScan`.
 
 The sample is still the same in each call. New random buckets were not built: a refusal rests on a new sample, so a tenant that retries would be
 admitted by each underestimate, and the key quota could no longer reuse the tenants of unchanged slots.

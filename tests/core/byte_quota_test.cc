@@ -212,7 +212,7 @@ class SkewedIndexQuotaTest : public RackFixture {
                                        bool is_in_first_half) {
     const Layout& layout = detail::Access::get_member(node)->layout;
     const std::vector<PoolRange> first_half =
-        get_sample_ranges(layout, 0, layout.index.bucket_count / kSampleStratumCount / 2);
+        get_sample_ranges(layout, 0, layout.index.bucket_count / kSampleRowBucketCount / 2);
     put_selected_values(node, tenant, value_count, [&](PoolOffset bucket_offset) {
       return std::ranges::any_of(first_half, [&](const PoolRange& range) {
                return bucket_offset >= range.offset && bucket_offset < range.offset + range.size;

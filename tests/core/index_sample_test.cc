@@ -91,7 +91,7 @@ TEST_F(IndexSampleTest, EachBucketIsInExactlyOneRow) {
     layout.index.bucket_count = bucket_count;
     for (const std::uint64_t row_count : {1, 3, 64}) {
       std::vector<int> read_counts(bucket_count);
-      for (std::uint64_t row = 0; row * kSampleStratumCount < bucket_count; row += row_count) {
+      for (std::uint64_t row = 0; row * kSampleRowBucketCount < bucket_count; row += row_count) {
         for (const PoolRange& range : get_sample_ranges(layout, row, row_count)) {
           const std::uint64_t first_bucket = (range.offset - layout.index.offset) / kLineBytes;
           for (std::uint64_t index = 0; index < range.size / kLineBytes; ++index)

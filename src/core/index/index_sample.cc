@@ -5,6 +5,13 @@
 #include "core/index/slot.h"
 
 namespace rackpool {
+namespace {
+
+// A sample maps pages of a pool file in each stratum: 64 KiB, with the kernel's fault-around.
+constexpr std::uint64_t kStratumCount = 64;
+constexpr std::uint64_t kRunBucketCount = kSampleRowBucketCount / kStratumCount;
+
+}  // namespace
 
 std::vector<PoolRange> get_sample_ranges(const Layout& layout, std::uint64_t first_row,
                                          std::uint64_t row_count) {
@@ -16,15 +23,15 @@ std::vector<PoolRange> get_sample_ranges(const Layout& layout, std::uint64_t fir
       ranges.push_back({offset, 0});
     ranges.back().size += bucket_count * kLineBytes;
   };
-  for (std::uint64_t stratum = 0; stratum < kSampleStratumCount; ++stratum) {
-    const std::uint64_t begin = stratum * layout.index.bucket_count / kSampleStratumCount;
-    const std::uint64_t size =
-        (stratum + 1) * layout.index.bucket_count / kSampleStratumCount - begin;
-    if (first_row >= size) continue;
+  const std::uint64_t first_position = first_row * kRunBucketCount;
+  for (std::uint64_t stratum = 0; stratum < kStratumCount; ++stratum) {
+    const std::uint64_t begin = stratum * layout.index.bucket_count / kStratumCount;
+    const std::uint64_t size = (stratum + 1) * layout.index.bucket_count / kStratumCount - begin;
+    if (first_position >= size) continue;
     const std::uint64_t start =
         reduce_to_range(mix_bits(layout.parameters.hash_seed + stratum), size);
-    const std::uint64_t position = (start + first_row) % size;
-    const std::uint64_t count = std::min(row_count, size - first_row);
+    const std::uint64_t position = (start + first_position) % size;
+    const std::uint64_t count = std::min(row_count * kRunBucketCount, size - first_position);
     // The rows wrap around at the end of the stratum.
     const std::uint64_t unwrapped_count = std::min(count, size - position);
     append_buckets(begin, count - unwrapped_count);

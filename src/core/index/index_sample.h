@@ -3,7 +3,7 @@
 // The keys of a pool are not spread evenly: a scan visits buckets in order, so a client that erases
 // the first keys of a scan empties a contiguous range. The index is therefore divided into equal
 // strata, and a sample takes the same number of buckets from each. Row `n` consists of the `n`-th
-// bucket after each stratum's start position, which depends on the pool's hash seed.
+// run of buckets after each stratum's start position, which depends on the pool's hash seed.
 //
 // Every call and every node uses the same rows. With new random buckets for each sample, a tenant
 // could repeat a refused write until an underestimate admitted it.
@@ -16,8 +16,8 @@
 
 namespace rackpool {
 
-// Also the number of buckets in each row but the last.
-inline constexpr std::uint64_t kSampleStratumCount = 1024;
+// The last row may have fewer.
+inline constexpr std::uint64_t kSampleRowBucketCount = 1024;
 
 // Returns the buckets of `row_count` rows from `first_row` on. Each bucket is in exactly one row.
 [[nodiscard]] std::vector<PoolRange> get_sample_ranges(const Layout& layout,

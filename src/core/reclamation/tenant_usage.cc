@@ -8,7 +8,7 @@
 namespace rackpool {
 namespace {
 
-constexpr std::uint64_t kMaxLoadRowCount = 65536 / kSampleStratumCount;
+constexpr std::uint64_t kMaxLoadRowCount = 65536 / kSampleRowBucketCount;
 
 struct IndexSample {
   struct Entry {
