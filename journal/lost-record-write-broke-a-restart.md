@@ -8,9 +8,14 @@ container got `EIO`. On ext4 the node did not start.
 **Cause.** `Catalog::sync_records` repeated the failed `fsync`, which then succeeds without writing. `load_records` failed as a whole
 for one unreadable file.
 
-**Fix.** After a failed `fsync` the node logs it and writes a new file from memory. A start ignores an unreadable record, as it does a
-damaged one, but keeps the file.
+**Fix.** After a failed `fsync` the node logs it and writes a new file from memory.
 
-**Tests.** `tests/system/test_record_disk_failures.py`.
+**Two regressions of the first version**, found by the model-run test of that fix:
+- It ignored an unreadable record at a start. One transient read error then deleted the image's mounts and killed its container, which is
+  worse than a failed start. That part is undone, and `test_unreadable_record_does_not_stop_a_node` is expected to fail.
+- It synchronised the new file under the catalog's mutex, so other tenants' starts waited 5 s for a slow disk. They now take 0.2 s at most
+  in that script. No test of the project covers this.
 
-**Cost.** One rewrite a second while the disk fails. A transient read error at a start now ends that image's mounts instead of the start.
+**Test.** `test_record_is_written_again_after_a_failed_write_back`.
+
+**Cost.** One rewrite a second while the disk fails.

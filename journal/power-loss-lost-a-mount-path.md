@@ -17,3 +17,6 @@ numbers the layers again without it.
 **Cost.** Five `fsync` calls in the first `mount` of a tree after each start of the node, and none for `run` or containerd.
 On ext4 on a loop device of a busy machine, the median of 20 cold mounts was 43.6, 46.0 and 42.5 ms in three runs, against
 41.2, 43.9 and 48.1 ms before.
+
+**Regression**, found by the model-run test of this fix. After a failed `fsync` of the key, a second `mount` succeeded without writing it, and a restart
+lost the path. `mount` now writes a new file. `test_repeated_mount_writes_its_key_again` covers this.

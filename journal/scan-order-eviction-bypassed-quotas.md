@@ -24,8 +24,9 @@ after 500 refusals, and 333 MiB after 4,000. With the newest 100 values it staye
 **Test.** `ScanOrderEvictionTest` and `IndexSampleTest`. `SectionQuotaTest`, which is expected to fail, needs keys outside the sample, and now selects
 them by the sample's rows. `SkewedIndexQuotaTest` has two more cases that do so.
 
-**Cost.** No format changes. Over `tcp`, a batch of ranges does not use the sparse encoding, so empty slots are transferred too, and a load of 4 MiB
-fills the pipeline twice. These are the median times of a refused put in three alternating runs, on loopback on a loaded machine:
+**Cost.** No format changes. Over `tcp`, the first version sent the empty slots too. The model-run test of this fix showed that 25 refused puts
+in one section then fenced a node at 1 Gbit/s. A batch of table ranges now uses the sparse encoding (`TcpTest.ReadsManyRangesOfATableSparsely`),
+and those puts take 0.49 to 0.56 s, against 0.34 to 0.42 s before either change. For the first version, these are the median times of a refused put in three alternating runs, on loopback on a loaded machine:
 
 | Transport, pool and values | Before (ms) | After (ms) |
 |---|---|---|

@@ -16,3 +16,7 @@ was queued.
 this bug. It is now two tests with the same assertions, and the registry has served nothing in the one that expects the error.
 
 **Cost.** In an outage, a queued read's `EIO` comes later by the time for which the registry still served other reads.
+
+**Regression**, found by the model-run test of this fix. A registry that ignored ranges and dropped each connection before the span made
+progress in every attempt, so reads waited over 60 s with a timeout of 5 s. Discarded bytes now count only beyond those of earlier attempts,
+and not after a failed fetch. The same reads fail after 7 to 8 s. `TransferTest.ReportsDiscardedBytesAsProgressOnlyOnce` covers the first condition.

@@ -1,6 +1,8 @@
 // The TCP back end: the contract, and the failures of a network.
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <fstream>
@@ -241,6 +243,48 @@ TEST_F(TcpTest, ReadsSparseAndDenseTables) {
   port.load_words(geometry.get_control_offset(), words);
   EXPECT_TRUE(words == expected);
   EXPECT_TRUE(port.is_attached());
+}
+
+// Of all TCP sockets of this process.
+std::uint64_t count_received_bytes() {
+  std::uint64_t total_bytes = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    // The last word is the kernel's `tcpi_bytes_received`, which glibc's `tcp_info` omits.
+    std::array<std::uint64_t, 17> info{};
+    socklen_t size = sizeof info;
+    if (::getsockopt(std::stoi(entry.path().filename()), IPPROTO_TCP, TCP_INFO, &info, &size) == 0)
+      total_bytes += info.back();
+  }
+  return total_bytes;
+}
+
+TEST_F(TcpTest, ReadsManyRangesOfATableSparsely) {
+  constexpr std::size_t kRangeCount = 100;
+  constexpr std::size_t kRangeWordCount = 2048;
+  Geometry geometry = make_test_geometry();
+  geometry.control_bytes = 20 << 20;
+  const TemporaryPool pool(geometry);
+  const auto server = PoolServer::start({pool.get_path(), "127.0.0.1:0", credentials_, 2}).value();
+  const auto fabric =
+      open_fabric({.address = server->get_address(), .credentials_directory = credentials_})
+          .value();
+  TestPort port(*fabric, runtime_, 0);
+  std::vector<std::uint64_t> expected(kRangeCount * kRangeWordCount);
+  std::vector<std::uint64_t> words(expected.size(), 1);
+  std::vector<WordOperation> additions;
+  std::vector<LineRead> reads;
+  for (std::size_t index = 0; index < kRangeCount; ++index) {
+    const PoolOffset offset = geometry.get_control_offset() + index * 65536;
+    const auto output = std::span(words).subspan(index * kRangeWordCount, kRangeWordCount);
+    expected[index * kRangeWordCount + index] = index + 1;
+    additions.push_back({WordOperation::Kind::fetch_add, offset + index * kWordBytes, index + 1});
+    reads.push_back({offset, std::as_writable_bytes(output)});
+  }
+  port.execute(additions);
+  const std::uint64_t previous_bytes = count_received_bytes();
+  port->load_word_ranges(reads);
+  EXPECT_TRUE(words == expected);
+  EXPECT_LT(count_received_bytes() - previous_bytes, words.size() * kWordBytes / 4);
 }
 
 class SparseLinesTest : public testing::TestWithParam<bool> {};

@@ -68,6 +68,24 @@ TEST_F(TransferTest, ResumesWhenRegistryIgnoresRanges) {
   EXPECT_THAT(read_blob(server.get_host()), IsOk());
 }
 
+TEST_F(TransferTest, ReportsDiscardedBytesAsProgressOnlyOnce) {
+  std::atomic<int> request_count = 0;
+  MockServer server([&](const MockRequest&) {
+    ++request_count;
+    return MockResponse{.body = blob_, .sent_byte_count = 50'000};
+  });
+  std::vector<int> reporting_requests;
+  const auto record_request = [&](Bytes) {
+    reporting_requests.push_back(request_count);
+    return Status();
+  };
+  EXPECT_FALSE(Client(options_).stream_blob_range({server.get_host(), "team/app"}, keychain_,
+                                                  descriptor_, {100'000, 1}, record_request));
+  EXPECT_GT(request_count, 1);
+  EXPECT_FALSE(reporting_requests.empty());
+  EXPECT_THAT(reporting_requests, ::testing::Each(1));
+}
+
 TEST_F(TransferTest, BoundsAttemptsThatDeliverOneByteEach) {
   MockServer server([&](MockRequest request) {
     const std::string range = request.get_header("range");

@@ -333,11 +333,13 @@ void Membership::update_safe_epoch(const ReplicaValues& replicas, const LeaseSca
 
 void Membership::scan_leases(Epoch epoch, const ReplicaValues& safe_epochs) {
   // The histories start at the join, so a node that has just joined can only count epochs.
-  const DeadlineEpochs deadlines{
-      std::max(history_.get_deadline_epoch(),
-               timing_.compute_deadline_epoch(epoch, timing_.max_heartbeat_age)),
-      std::max(lease_history_.get_deadline_epoch(),
-               timing_.compute_deadline_epoch(epoch, timing_.max_lease_age))};
+  const auto select_deadline = [&](const EpochHistory& history, Duration max_age) {
+    return history.get_deadline_epoch() != Epoch{0}
+               ? history.get_deadline_epoch()
+               : timing_.compute_deadline_epoch(epoch, max_age);
+  };
+  const DeadlineEpochs deadlines{select_deadline(history_, timing_.max_heartbeat_age),
+                                 select_deadline(lease_history_, timing_.max_lease_age)};
   std::optional<LeaseScan> scan = scanner_.scan(epoch, deadlines);
   if (!scan) return;
   update_safe_epoch(safe_epochs, *scan);

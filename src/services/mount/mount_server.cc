@@ -94,7 +94,7 @@ class MountServer::State {
     const bool needs_sync = owner == Owner::mount_command && !attachment.is_key_durable;
     lock.unlock();
     RACKPOOL_TRY(mount_checked_layers(key, attachment));
-    if (needs_sync) RACKPOOL_TRY(attachment.record.sync_key());
+    if (needs_sync) RACKPOOL_TRY(attachment.record.sync_key(key));
     lock.lock();
     attachment.is_key_durable |= needs_sync;
     if (owner == Owner::mount_command) {

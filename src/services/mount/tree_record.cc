@@ -20,6 +20,11 @@ constexpr const char* kLayerListName = "layers";
 constexpr const char* kSnapshotMarkerName = "snapshotter";
 constexpr const char* kCurrentMarkerName = "current";
 
+std::string encode_key(const TreeKey& key) {
+  return concatenate(kKeyFormatVersion, ' ', key.chain_id.to_string(), ' ', key.tenant.size(), ' ',
+                     key.tenant);
+}
+
 Status set_file_exists(const std::filesystem::path& path, bool exists) {
   if (exists ? !std::ofstream(path) : ::unlink(path.c_str()) != 0 && errno != ENOENT) {
     return make_system_error(concatenate(exists ? "create " : "remove ", path));
@@ -35,19 +40,19 @@ TreeRecord::TreeRecord(std::filesystem::path path)
 
 Status TreeRecord::write_key(const TreeKey& key) const {
   if (::mkdir(path_.c_str(), 0700) != 0 || !set_is_current(true) ||
-      !(std::ofstream(path_ / kKeyName)
-        << kKeyFormatVersion << ' ' << key.chain_id.to_string() << ' ' << key.tenant.size() << ' '
-        << key.tenant << std::flush)) {
+      !(std::ofstream(path_ / kKeyName) << encode_key(key) << std::flush)) {
     return make_system_error(concatenate("write ", path_ / kKeyName));
   }
   return {};
 }
 
-Status TreeRecord::sync_key() const {
+Status TreeRecord::sync_key(const TreeKey& key) const {
+  // After a failed write-back, an fsync of the old file would succeed without writing it.
+  RACKPOOL_TRY(replace_file(path_ / kKeyName, encode_key(key), Durability::power_loss));
   // The first attach creates the mount directory, so its own entry may be new too.
   const std::filesystem::path mount_directory = path_.parent_path().parent_path();
   for (const std::filesystem::path& path :
-       {path_ / kKeyName, path_, path_.parent_path(), mount_directory, mount_directory / ".."}) {
+       {path_.parent_path(), mount_directory, mount_directory / ".."}) {
     RACKPOOL_TRY(sync_file(path));
   }
   return {};

@@ -39,7 +39,7 @@ class TreeRecord {
   [[nodiscard]] Status write_key(const TreeKey& key) const;
   // Makes the key, and so the tree's paths, survive a power loss. A restore can do without the
   // list of layers. Thread-safe.
-  [[nodiscard]] Status sync_key() const;
+  [[nodiscard]] Status sync_key(const TreeKey& key) const;
   // Fails if the record is incomplete.
   [[nodiscard]] Result<TreeKey> read_key() const;
 

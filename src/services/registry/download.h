@@ -145,6 +145,7 @@ class BlobDownload final : public Download {
   // The blob offset of the next byte of the current response. At most `next_offset_` until the
   // range is complete.
   std::uint64_t response_offset_ = 0;
+  std::uint64_t max_response_offset_ = 0;
   bool requires_stated_size_ = false;
   std::optional<Failure> failure_;
   const BlobSink& sink_;

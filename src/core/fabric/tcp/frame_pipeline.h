@@ -40,7 +40,7 @@ struct ReadCodec {
   static MutableBytes get_response(Entry& entry) { return entry.bytes; }
 };
 
-// Each entry but the last fills a frame.
+// A frame holds one entry.
 struct SparseReadCodec : ReadCodec {
   static constexpr FrameType kType = FrameType::read_sparse_lines;
 };
@@ -71,7 +71,8 @@ template <typename Codec>
 FramePlan append_frame(ByteQueue& output, std::span<typename Codec::Entry> entries) {
   FramePlan plan;
   std::size_t data_bytes = 0;
-  for (auto& entry : entries.first(std::min(entries.size(), kMaxEntryCount))) {
+  const std::size_t max_count = Codec::kType == FrameType::read_sparse_lines ? 1 : kMaxEntryCount;
+  for (auto& entry : entries.first(std::min(entries.size(), max_count))) {
     const std::size_t next_data_bytes = data_bytes + Codec::get_data(entry).size();
     const std::size_t next_response_bytes = plan.response_bytes + Codec::get_response(entry).size();
     if (next_data_bytes + next_response_bytes > kMaxDataBytes) break;

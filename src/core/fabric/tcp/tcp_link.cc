@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMinConnectionCount = 2;
 constexpr std::size_t kMaxConnectionCount = 256;
 constexpr std::size_t kMinSparseReadBytes = 32768;
+// On average. Each range of a sparse read takes a frame.
+constexpr std::size_t kMinSparseFrameBytes = 2048;
 constexpr std::size_t kMaxEagerConnectionCount = 8;
 constexpr Duration kConnectionRetryInterval = 1s;
 // An optional connection gets this long for its handshake, plus that many lease round trips.
@@ -202,8 +204,14 @@ void TcpLink::stream_lines(std::span<const LineRead> reads, const ReadObserver& 
   ArenaVector<LineRead> pieces;
   const std::span<const LineRead> transfers = split_transfers(reads, pieces);
   // The tables that precede the segments are mostly empty slots.
-  const bool is_table = reads.size() == 1 && reads[0].offset < segments_begin_ &&
-                        reads[0].bytes.size() >= kMinSparseReadBytes;
+  std::size_t table_bytes = 0;
+  const auto add_table_bytes = [&](const LineRead& read) {
+    table_bytes += read.bytes.size();
+    return read.offset < segments_begin_;
+  };
+  const bool is_table =
+      std::ranges::all_of(reads, add_table_bytes) &&
+      table_bytes >= std::max(kMinSparseReadBytes, reads.size() * kMinSparseFrameBytes);
   if (is_table ? exchange_frames<SparseReadCodec>(transfers, observer)
                : exchange_frames<ReadCodec>(transfers, observer)) {
     return;

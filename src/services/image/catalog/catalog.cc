@@ -71,13 +71,9 @@ Status Catalog::load_records() {
   for (const std::filesystem::path& path : paths) {
     const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file) return make_system_error(concatenate("cannot open ", path));
-    const auto bytes = daemon::read_descriptor(file.get(), path.native(), SIZE_MAX);
-    // The error may be transient, so the file stays.
-    if (!bytes) {
-      spdlog::warn("ignoring an image record: {}", bytes.error().describe());
-      continue;
-    }
-    auto record = decode_record(*bytes);
+    // The error may be transient, and a start without the record would delete its mounts.
+    RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
+    auto record = decode_record(bytes);
     if (!record || make_record_name(*record) != path.filename()) {
       spdlog::warn("deleting the incomplete or damaged image record {}", path.native());
       std::filesystem::remove(path, error);
@@ -331,7 +327,10 @@ Status Catalog::sync_records() {
   std::unique_lock lock(mutex_);
   for (; !unwritten_names_.empty(); unwritten_names_.erase(unwritten_names_.begin())) {
     const auto entry = entries_.find(*unwritten_names_.begin());
-    if (entry != entries_.end()) RACKPOOL_TRY(store_record(*entry->second.record));
+    if (entry == entries_.end()) continue;
+    // The name is in `unsynced_names_` too, so its fsync follows, outside `mutex_`.
+    RACKPOOL_TRY(replace_file(directory_ / entry->first, encode_record(*entry->second.record),
+                              Durability::process_crash));
   }
   std::set<std::string> names = std::exchange(unsynced_names_, {});
   if (names.empty()) return {};

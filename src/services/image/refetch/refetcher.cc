@@ -251,6 +251,8 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
                                const registry::BlobSink& sink) {
     // An attempt with other credentials continues after the bytes that the sink has.
     const auto forward_bytes = [&](Bytes bytes) {
+      // The failed fetch may have discarded the same bytes.
+      if (bytes.empty() && fetch.is_retry) return Status{};
       fetch.record_bytes();
       range = {range.offset + bytes.size(), range.length - bytes.size()};
       return sink(bytes);
