@@ -19,6 +19,7 @@ constexpr int kSaturatedCreditDivisor = kSlowdownFactor + 1;
 constexpr double kUncontendedCoreShare = 0.75;
 // A holder with less than this share is idle, or so starved that its lateness shows it.
 constexpr double kIdleCoreShare = 0.1;
+constexpr Duration kStoppedProcessLateness = 50ms;
 constexpr Duration kSaturationPeriod = 100ms;
 constexpr Duration kSaturationSpinDuration = 30ms;
 // A window has at least kMinWindowStepCount steps. A holder that was slow gets short windows for
@@ -178,9 +179,12 @@ Duration LoadMonitor::measure_processor_credit(Duration elapsed) {
   const Duration processor_time = runtime_.get_processor_time();
   const Duration used_time = processor_time - std::exchange(processor_time_, processor_time);
   const Duration nominal = step_duration_ + interval_;
+  // No link delays the end of a sleep, so a very late one shows that the process is being stopped.
+  const TimePoint now = runtime_.get_time();
+  if (elapsed - nominal >= kStoppedProcessLateness) stop_expiry_time_ = now + kWindowDuration;
   // A longer step was stopped or preempted, unless it queued behind stores on a network link.
   const Duration max_credit =
-      port_.has_network_latency()
+      port_.has_network_latency() && now >= stop_expiry_time_
           ? nominal
           : std::min(nominal, 4 * interval_ + (1 + kProbeRoundTripCount) * round_trip_);
   const auto credit =

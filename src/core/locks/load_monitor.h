@@ -146,6 +146,8 @@ class LoadMonitor {
   Duration step_duration_{};
   Duration processor_time_{};
   Duration holding_duration_{};
+  // Until then, a long step counts as a stop of the process on a network link too.
+  TimePoint stop_expiry_time_{};
   Usage usage_;
   // Whether this node's loads use all the processor time that it can get, and that is little.
   bool is_saturated_ = false;
