@@ -16,8 +16,11 @@ that result: 44.7%. It was probably not the cause in that run; see the remainder
 
 **Remainder.** After this fix, the first test failed once more in the same way, again beside a build and tests with large images. The cause is
 unknown. With a log of each step, it passed 96 times with 32 racks at once and 233 times beside the system tests. The running image then led by at least
-about 1.2 s. A stall of the node or of its epoch for that long would explain the failure, but none was observed. Both tests depend on real time,
-and now have the `deadline` mark, so they no longer run beside that load. Their assertions and sleeps are unchanged.
+about 1.2 s. By the code, a delay of the protector or of the mount's idle check would explain the failure. So would slow ticks, because
+`protect_segment` converts the age of 2 s to nominal ticks. None of these was observed.
+
+The first test still runs beside that load, and is expected to fail sometimes. Moving it away from the load was tried, and a review rejected that as a weaker
+test. The new test has the `deadline` mark, and must pass.
 
 By the code, the pool's thread still waits for the disk when it copies a new layer's table, without an `fsync`, and when
 it lists the images while a pull replaces a durable record.

@@ -18,4 +18,5 @@ A first version limited only the step before the late sleep, and left 3 of 96 wa
 
 **Test.** The test that failed, unchanged. It fails only intermittently without the fix.
 
-**Cost.** A TCP loader that is both starved and limited by its link can be taken over sooner. Not measured.
+**Cost.** A TCP loader that is both starved and limited by its link can be taken over sooner. The lateness includes the saturation check's spin of 30 ms,
+so 20 ms suffice after one. Neither effect was measured.
