@@ -23,3 +23,5 @@ the node on `file`, and only 3 of 34 calls time out.
 **Regression**, found by the model-run test of this fix. If a 0.2.0 application with a timer of 2 kHz advanced the epoch too fast, the count fenced
 a section of 0.5 s. A node now counts epochs only until its history has a deadline. That script still fails, by the code because its nodes have just
 joined. With the restart of its node 2 s earlier, 3 of 5 readers were fenced, against 4 of 5 before. The README lists this. No test of the project covers the change.
+
+**Undone.** This fix is not in the source, and the bug is open: see [torture-failures-on-a-slow-machine.md](torture-failures-on-a-slow-machine.md).

@@ -332,15 +332,8 @@ void Membership::update_safe_epoch(const ReplicaValues& replicas, const LeaseSca
 }
 
 void Membership::scan_leases(Epoch epoch, const ReplicaValues& safe_epochs) {
-  // The histories start at the join, so a node that has just joined can only count epochs.
-  const auto select_deadline = [&](const EpochHistory& history, Duration max_age) {
-    return history.get_deadline_epoch() != Epoch{0}
-               ? history.get_deadline_epoch()
-               : timing_.compute_deadline_epoch(epoch, max_age);
-  };
-  const DeadlineEpochs deadlines{select_deadline(history_, timing_.max_heartbeat_age),
-                                 select_deadline(lease_history_, timing_.max_lease_age)};
-  std::optional<LeaseScan> scan = scanner_.scan(epoch, deadlines);
+  std::optional<LeaseScan> scan =
+      scanner_.scan(epoch, {history_.get_deadline_epoch(), lease_history_.get_deadline_epoch()});
   if (!scan) return;
   update_safe_epoch(safe_epochs, *scan);
   // No block is reused until that node renews or is fenced, so a dead one gets no more time.
