@@ -10,6 +10,7 @@ set(RACKPOOL_SANITIZER "" CACHE STRING "Value of -fsanitize=, for example addres
 include(cmake/build_settings.cmake)
 add_subdirectory(src)
 if(RACKPOOL_BUILD_TOOLS)
+  add_subdirectory(qualification)
   add_subdirectory(demo)
 endif()
 if(PROJECT_IS_TOP_LEVEL)

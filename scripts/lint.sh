@@ -19,7 +19,7 @@ git ls-files -z '*.py' | xargs -0 /usr/bin/python3 -m flake8
 git ls-files -z '*.py' ':!tests' ':!bench/report' |
   MYPYPATH=scripts:bench:tests/system \
     xargs -0 -n 1 -P "$(nproc)" /usr/bin/python3 -m mypy --no-error-summary
-run-clang-tidy-19 -quiet -p build -j "$(nproc)" "^$PWD/(src|tests|bench|examples|demo)/" |
+run-clang-tidy-19 -quiet -p build -j "$(nproc)" "^$PWD/(src|qualification|tests|bench|examples|demo)/" |
   { grep -vE '^(\[ *[0-9]+/[0-9]+\]|[0-9]+ warnings? generated|$)' || true; }
 ((exit_code != 0)) || echo "All linters passed."
 exit $exit_code

@@ -12,8 +12,8 @@
 #include <vector>
 
 #include "core/base/hash.h"
-#include "tools/load/zipf.h"
-#include "tools/replay/shared_array.h"
+#include "qualification/load/zipf.h"
+#include "qualification/replay/shared_array.h"
 
 namespace rackpool::bench {
 

@@ -8,8 +8,8 @@
 #include "core/fabric/instructions.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
+#include "qualification/replay/private_rack.h"
 #include "rackpool/node.h"
-#include "tools/replay/private_rack.h"
 
 namespace rackpool {
 namespace {

@@ -5,9 +5,9 @@
 #include <stdexcept>
 
 #include "core/node/access.h"
+#include "qualification/replay/private_rack.h"
+#include "qualification/replay/shared_state.h"
 #include "support/get_or_throw.h"
-#include "tools/replay/private_rack.h"
-#include "tools/replay/shared_state.h"
 
 namespace rackpool::bench {
 

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "benchmark.h"
-#include "tools/load/zipf.h"
+#include "qualification/load/zipf.h"
 
 namespace rackpool::bench {
 namespace {

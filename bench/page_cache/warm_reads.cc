@@ -7,8 +7,8 @@
 #include "core/base/cores.h"
 #include "core/base/errors.h"
 #include "core/base/hash.h"
-#include "tools/load/zipf.h"
-#include "tools/replay/memcpy_peer.h"
+#include "qualification/load/zipf.h"
+#include "qualification/replay/memcpy_peer.h"
 
 namespace rackpool::bench {
 namespace {

@@ -6,10 +6,10 @@
 #include <iostream>
 #include <thread>
 
+#include "qualification/load/zipf.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
 #include "support/get_or_throw.h"
-#include "tools/load/zipf.h"
 
 namespace rackpool::bench {
 namespace {

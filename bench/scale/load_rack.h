@@ -6,9 +6,9 @@
 #include <optional>
 
 #include "load_node.h"
+#include "qualification/replay/shared_array.h"
 #include "rackpool/pool.h"
 #include "support/temporary_directory.h"
-#include "tools/replay/shared_array.h"
 
 namespace rackpool::bench {
 

@@ -9,9 +9,9 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/errors.h"
+#include "qualification/replay/index_worker.h"
+#include "qualification/replay/private_rack.h"
 #include "rackpool/node.h"
-#include "tools/replay/index_worker.h"
-#include "tools/replay/private_rack.h"
 
 namespace rackpool::replay {
 namespace {

@@ -8,9 +8,9 @@
 #include <thread>
 
 #include "core/base/errors.h"
+#include "qualification/load/content.h"
+#include "qualification/load/zipf.h"
 #include "rackpool/node.h"
-#include "tools/load/content.h"
-#include "tools/load/zipf.h"
 
 namespace rackpool::replay {
 namespace {

@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "promises/rack_test.h"
-#include "tools/load/random.h"
+#include "qualification/load/random.h"
 
 namespace rackpool::promises {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "promises/node_process.h"
-#include "tools/torture/load/payload.h"
+#include "qualification/torture/load/payload.h"
 
 namespace rackpool::promises {
 

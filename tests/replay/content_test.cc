@@ -1,4 +1,4 @@
-#include "tools/load/content.h"
+#include "qualification/load/content.h"
 
 #include <gtest/gtest.h>
 #include <zstd.h>
@@ -6,8 +6,8 @@
 #include <cmath>
 #include <vector>
 
-#include "tools/load/zipf.h"
-#include "tools/replay/latency_histogram.h"
+#include "qualification/load/zipf.h"
+#include "qualification/replay/latency_histogram.h"
 
 namespace rackpool::replay {
 namespace {

@@ -1,4 +1,4 @@
-#include "tools/replay/fault_tracker.h"
+#include "qualification/replay/fault_tracker.h"
 
 #include <gtest/gtest.h>
 

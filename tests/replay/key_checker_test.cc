@@ -1,11 +1,11 @@
-#include "tools/replay/key_checker.h"
+#include "qualification/replay/key_checker.h"
 
 #include <gtest/gtest.h>
 
 #include <mutex>
 #include <thread>
 
-#include "tools/load/zipf.h"
+#include "qualification/load/zipf.h"
 
 namespace rackpool::replay {
 namespace {

@@ -1,4 +1,4 @@
-#include "tools/replay/report.h"
+#include "qualification/replay/report.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "tools/replay/workload.h"
+#include "qualification/replay/workload.h"
 
 #include <gmock/gmock.h>
 

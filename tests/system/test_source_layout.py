@@ -46,10 +46,14 @@ def test_a_layer_includes_only_earlier_layers():
     assert violations == []
 
 
+def test_the_product_includes_no_qualification_code():
+    assert [path for path, header in list_includes(SOURCE) if "qualification/" in header] == []
+
+
 def test_subdirectories_have_no_include_cycle():
     dependencies = collections.defaultdict(set)
-    for path, header in list_includes(SOURCE):
-        directory = str(path.parent.relative_to("src"))
+    for path, header in [*list_includes(SOURCE), *list_includes(ROOT / "qualification")]:
+        directory = str(path.parent).removeprefix("src/")
         dependencies[directory] |= {posixpath.dirname(header)} - {directory}
     order = list(graphlib.TopologicalSorter(dependencies).static_order())
     assert order.index("services/image/format") < order.index("services/image")
@@ -70,8 +74,8 @@ def test_only_the_core_can_reach_pool_memory():
     clients = set(layers[layers.index("core/c_api"):]) - {"services/hosts", "services/pool_process"}
     violations = [
         f"{path} includes {header}"
-        for layer in sorted(clients)
-        for path, header in list_includes(SOURCE / layer)
+        for directory in [*(SOURCE / layer for layer in sorted(clients)), ROOT / "qualification"]
+        for path, header in list_includes(directory)
         if header.startswith("core/") and get_layer(header) != "core/base"
         and header not in permitted
     ]

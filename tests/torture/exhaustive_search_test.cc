@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <set>
 
-#include "tools/load/random.h"
-#include "tools/torture/checks/register_checker.h"
+#include "qualification/load/random.h"
+#include "qualification/torture/checks/register_checker.h"
 
 namespace rackpool::torture {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tools/torture/checks/history_checker.h"
+#include "qualification/torture/checks/history_checker.h"
 
 namespace rackpool::torture {
 

@@ -3,9 +3,9 @@
 
 #include <fstream>
 
+#include "qualification/load/random.h"
+#include "qualification/torture/history/history_merger.h"
 #include "support/temporary_directory.h"
-#include "tools/load/random.h"
-#include "tools/torture/history/history_merger.h"
 
 namespace rackpool::torture {
 namespace {

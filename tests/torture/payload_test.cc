@@ -1,4 +1,4 @@
-#include "tools/torture/load/payload.h"
+#include "qualification/torture/load/payload.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 # The `rackpool` command. It must start in a few milliseconds, so it links no gRPC, libcurl or FUSE.
-# It runs rackpool-testing for the commands in testing/.
+# It runs rackpool-testing for the commands in qualification/commands.
 
 find_package(CLI11 REQUIRED)
 
@@ -13,10 +13,6 @@ target_link_libraries(rackpool_cli_main PUBLIC rackpool_rack CLI11::CLI11)
 if(NOT RACKPOOL_SANITIZER)
   target_link_options(rackpool_cli_main PUBLIC -static-libstdc++ -static-libgcc)
 endif()
-
-file(GLOB sources CONFIGURE_DEPENDS testing/*.cc)
-add_executable(rackpool-testing ${sources})
-target_link_libraries(rackpool-testing PRIVATE rackpool_cli_main rackpool_replay rackpool_torture)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "/(command|main)\\.cc$")

@@ -1,0 +1,36 @@
+#include "qualification/torture/checks/damage_checker.h"
+
+#include <algorithm>
+
+namespace rackpool::torture {
+
+void DamageChecker::advance(Timestamp watermark, const Timeline& timeline) {
+  for (; !pending_writes_.empty() && pending_writes_.front().first < watermark;
+       pending_writes_.pop_front()) {
+    const Record& write = pending_writes_.front().second;
+    if (timeline.is_damage_possible(write, kMaxTimestamp)) add_exposed_value({write});
+  }
+}
+
+void DamageChecker::finish(const Timeline& timeline, Duration lease_duration,
+                           Report& report) const {
+  for (const Record& damage : damage_records_) {
+    const bool is_mismatch = damage.kind == RecordKind::checksum_mismatch;
+    // A read section keeps a superseded value readable, and a node may be paused before it reports.
+    const Timestamp start = damage.start - (is_mismatch ? 2 * lease_duration.count() : 0);
+    const auto [begin, end] = damage.kind == RecordKind::unrecorded_corrupt_read
+                                  ? exposed_values_.equal_range(damage.subject)
+                                  : std::pair(exposed_values_.begin(), exposed_values_.end());
+    const bool is_explained = std::any_of(begin, end, [&](const auto& entry) {
+      const ExposedValue& value = entry.second;
+      return value.write.start <= damage.end && value.superseded_by >= start &&
+             timeline.is_damage_possible(value.write, damage.end);
+    });
+    if (is_explained) continue;
+    report.add_violation(
+        is_mismatch ? Check::checksum_mismatch : Check::damage_containment,
+        "no current value that a wild store could reach explains: " + describe_record(damage));
+  }
+}
+
+}  // namespace rackpool::torture

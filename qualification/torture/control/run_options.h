@@ -1,0 +1,32 @@
+// The options of one machine's part in a run.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "qualification/torture/control/fault_schedule.h"
+#include "qualification/torture/load/workload.h"
+#include "services/daemon/settings.h"
+
+namespace rackpool::torture {
+
+struct RunOptions {
+  std::uint32_t first_node = 0;
+  std::uint32_t node_count = 32;
+  Duration duration = std::chrono::minutes(1);
+  LoadOptions load;
+  FaultOptions faults;
+  // A directory that is new or empty. If it is not set, the history is discarded as it is checked.
+  std::filesystem::path history_directory;
+  // An existing pool that holds no data. If it is not set, the run creates one from `pool`.
+  std::optional<PoolLocation> location;
+  // A zero `pool_bytes` selects a pool small enough for constant reuse.
+  PoolOptions pool{.cache_mode = CacheMode::adversarial};
+  daemon::Transport transport = daemon::Transport::file;
+
+  [[nodiscard]] bool has_own_pool_process() const {
+    return !location && transport != daemon::Transport::file;
+  }
+};
+
+}  // namespace rackpool::torture
