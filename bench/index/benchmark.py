@@ -344,7 +344,7 @@ def measure_hot_metadata(benchmark: Benchmark) -> None:
 
 
 def compare_designs(benchmark: Benchmark) -> None:
-    """The alternatives of journal/bounded-incoherence.md and journal/hot-keys.md."""
+    """The alternatives of bounded-incoherence.md and hot-keys.md in journal/decisions."""
     designs: dict[str, Json] = {"Invalidate on every read": {"uses_stamps": False}}
     for bound in (0, 4, 64):
         designs[f"Stamps, K = {bound}"] = {"incoherence_bound": bound}

@@ -16,7 +16,8 @@ struct ReplayOptions {
   Duration renew_deadline = std::chrono::seconds(1);
   Duration round_trip_latency{};
   // Repeats each start by memcpy from coherent memory, for comparison. Off by default because it
-  // doubles the load of the starts and holds a second copy of their bytes (journal/replay.md).
+  // doubles the load of the starts and holds a second copy of their bytes
+  // (journal/decisions/replay.md).
   bool has_memcpy_peer = false;
   bool is_native = false;
 };

@@ -43,7 +43,7 @@ set_property(SOURCE base/medium_hash.cc PROPERTY COMPILE_OPTIONS ${hash_options}
 set_property(SOURCE fabric/pool_file/pool_mapping.cc PROPERTY COMPILE_OPTIONS -fno-sanitize=thread)
 
 # The standard library's assertions would add 4 to 11% to the instructions of a lookup or a put. See
-# journal/exhausted-resources.md.
+# journal/decisions/exhausted-resources.md.
 set(hot_sources ${core_sources})
 list(FILTER hot_sources INCLUDE REGEX "/core/(fabric/cache|index|node|page_cache)/[^/]*$")
 set_property(SOURCE ${hot_sources} APPEND PROPERTY COMPILE_OPTIONS -U_GLIBCXX_ASSERTIONS)

@@ -277,7 +277,7 @@ class SectionQuotaTest : public SkewedIndexQuotaTest {
   }
 };
 
-// Expected to fail: see journal/section-samples-miss-byte-quota.md.
+// Expected to fail: see journal/bugs/section-samples-miss-byte-quota.md.
 TEST_F(SectionQuotaTest, APublishInASectionStaysWithinTheQuota) {
   Node node = join_node(0);
   put_values_by_sample_row(node, "tenant", 50, false);

@@ -103,8 +103,8 @@ TEST_F(IndexSampleTest, EachBucketIsInExactlyOneRow) {
   }
 }
 
-// Expected to fail: see journal/scan-order-eviction-bypassed-quotas.md. A tenant that erases its
-// newest key after each refusal tends to keep such keys.
+// Expected to fail: see journal/bugs/scan-order-eviction-bypassed-quotas.md. A tenant that erases
+// its newest key after each refusal tends to keep such keys.
 TEST_F(IndexSampleTest, KeysOutsideTheSampleCountTowardsTheQuota) {
   constexpr std::size_t kMaxKeyCount = 65'536 * 9 / 8 / 10;
   create_rack({.index_capacity = 65'536, .tenant_quota_percent = 10});

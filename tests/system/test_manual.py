@@ -7,7 +7,7 @@ import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 SOURCE_DIRECTORIES = ["bench", "cmake", "demo", "examples", "include", "models", "packaging",
-                      "scripts", "src", "tests"]
+                      "qualification", "scripts", "src", "tests"]
 MANUAL_PAGES = sorted((ROOT / "docs").glob("*.md"))
 ALL_PAGES = [*sorted(ROOT.glob("*.md")), *MANUAL_PAGES,
              *sorted(path for name in SOURCE_DIRECTORIES for path in (ROOT / name).rglob("*.md"))]

@@ -13,7 +13,7 @@
 // 5. Each insert consumes an absence of its own, and each erase a value of its own.
 //
 // Each rule is necessary, so there is no false violation. Rules 1 to 3 are also sufficient for
-// histories of reads and puts; journal/torture-checker.md measures the rest.
+// histories of reads and puts; journal/decisions/torture-checker.md measures the rest.
 #pragma once
 
 #include <optional>

@@ -33,7 +33,7 @@ class FileDescriptor {
 
 // Raises the soft limit on open descriptors to the hard limit, and enlarges the descriptor table.
 // Once a process has a second thread, each doubling of the table blocks every thread that opens a
-// descriptor for an RCU grace period, about 20 ms (journal/start-latency.md).
+// descriptor for an RCU grace period, about 20 ms (journal/decisions/start-latency.md).
 inline void raise_descriptor_limit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);

@@ -1,6 +1,6 @@
 // XXH3 of 129 to kMaxMediumHashBytes bytes with AVX-512. The library's code branches on the size
 // for each 16 bytes up to 240, which mispredicts on values of mixed sizes, and has a long prologue
-// above that. See journal/lookup-and-publish-speed.md.
+// above that. See journal/decisions/lookup-and-publish-speed.md.
 #include <immintrin.h>
 
 #include "core/base/hash.h"

@@ -3,7 +3,7 @@
 //
 // Only real-time waiters queue on the priority-inheriting futex. The kernel transfers its ownership
 // to a waiter that is not running yet, so normal threads would form a convoy there, as they do with
-// PTHREAD_PRIO_INHERIT (journal/torture-findings.md). They sleep on a second futex and retry.
+// PTHREAD_PRIO_INHERIT (journal/bugs/torture-findings.md). They sleep on a second futex and retry.
 // One whose sleep times out while a real-time thread is blocked queues too, because it may have an
 // inherited priority to pass on.
 #pragma once

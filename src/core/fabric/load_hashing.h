@@ -20,7 +20,7 @@ inline std::uint64_t* hash_chunks(Bytes bytes, std::uint64_t* hashes) {
 // Performs `load` on a pool that is mapped at `memory`, and then does what `hash_chunks` does.
 // It alternates between `load_part` and hashing a chunk while a later one is prefetched, so that
 // the memory latency, the copy and the hash overlap. The prefetches continue past the range,
-// because the next object is likely to be read next. See journal/warm-start.md.
+// because the next object is likely to be read next. See journal/decisions/warm-start.md.
 template <typename PartLoader>
 std::uint64_t* stream_and_hash(const std::byte* memory, const CachedLoad& load,
                                std::uint64_t* hashes, PartLoader load_part) {

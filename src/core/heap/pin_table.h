@@ -7,7 +7,7 @@
 // 2. Only an incarnation of a node changes that node's pins, and the fabric admits one at a time.
 // 3. While a node has a pin, its host word is not zero.
 // 4. Lost memory reads as unpinned, so each word has a replica on another page, and a pin in either
-//    counts. Release 0.2.0 uses only the first replica. See journal/lost-pin-page.md.
+//    counts. Release 0.2.0 uses only the first replica. See journal/bugs/lost-pin-page.md.
 #pragma once
 
 #include <vector>

@@ -8,7 +8,7 @@
 // 3. In the second case the overwrite count and the key's stripe have risen, and the key is absent
 //    or has another version than in the previous pass.
 //
-// A pass is valid if one of these is false. See journal/atomic-publish.md.
+// A pass is valid if one of these is false. See journal/decisions/atomic-publish.md.
 #pragma once
 
 #include "core/index/index_reader.h"

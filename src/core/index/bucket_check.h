@@ -5,7 +5,7 @@
 // is empty, a checksum of the fingerprints of the bucket's values. The checksum is advisory: a
 // writer updates it after its commit, and a mismatch only makes a miss verify the objects.
 // The damaged word is thus the only evidence of the loss, so no operation removes a word that may
-// have replaced another key's slot. See journal/lost-index-memory.md.
+// have replaced another key's slot. See journal/decisions/lost-index-memory.md.
 #pragma once
 
 #include <vector>

@@ -1,5 +1,5 @@
 // Bounds each tenant's share of the index. Like the quota on bytes, it rests on a fixed sample and
-// on no counter, so it is right after any crash. See journal/quotas.md.
+// on no counter, so it is right after any crash. See journal/decisions/quotas.md.
 #pragma once
 
 #include <array>

@@ -320,7 +320,7 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
 }
 
 // Each step takes the whole group, so that the port issues all its loads together. Overlapping the
-// steps is slower; see journal/lookup-and-publish-speed.md.
+// steps is slower; see journal/decisions/lookup-and-publish-speed.md.
 [[gnu::always_inline]] inline void IndexReader::look_up_group(const Batch& batch,
                                                               std::size_t count) {
   const std::span loads(loads_.data(), plan_loads(batch, find_candidates(batch, count)));

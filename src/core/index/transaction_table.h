@@ -15,7 +15,7 @@
 // 6. A serial number wraps around only after a grace period, so no marker recurs during one read
 //    section. Whoever resolves, settles or recovers a marker must do so inside a section.
 //
-// models/transaction.pml is the model. See journal/atomic-publish.md.
+// models/transaction.pml is the model. See journal/decisions/atomic-publish.md.
 #pragma once
 
 #include <optional>

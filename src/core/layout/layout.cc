@@ -38,7 +38,7 @@ T apply_default(T requested, T default_value) {
 
 // Each node keeps up to three segments partly filled, and cleaning frees whole ones, so they stay
 // small against a node's share and against the pool. But values of kMaxValueBytes fill only half of
-// a 2 MiB segment, so a small pool has fewer segments. See journal/segment-size.md.
+// a 2 MiB segment, so a small pool has fewer segments. See journal/decisions/segment-size.md.
 std::uint64_t choose_segment_bytes(const PoolOptions& options) {
   const std::uint64_t min_count = std::max<std::uint64_t>(32, 8ULL * options.node_count);
   const std::uint64_t preferred_count = std::max<std::uint64_t>(128, 64ULL * options.node_count);

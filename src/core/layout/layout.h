@@ -22,7 +22,7 @@ inline constexpr std::uint64_t kTransactionsPerPort = 4;
 inline constexpr std::uint64_t kTransactionBytes = 25 * kLineBytes;
 
 // Neither lost memory nor a stray store may look like an empty index slot, so that holds this word
-// combined with the slot's position. See journal/lost-index-memory.md.
+// combined with the slot's position. See journal/decisions/lost-index-memory.md.
 inline constexpr std::uint64_t kEmptySlotWord = 0x3fed'2c6b'a597;
 
 // Stored as Geometry::parameters.

@@ -6,7 +6,7 @@
 // holder adds its credit to the progress word of each of its locks, and a waiter's node compares
 // that with its own. The credit that a network link's bandwidth costs is counted apart, because a
 // waiter knows its own only after a probe. Neither a slow source nor a slow rack thus causes a
-// second load. See journal/slow-loaders.md.
+// second load. See journal/decisions/slow-loaders.md.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
 // Every duration of the lease protocol, derived from the pool's settings. None of them affects the
-// safety of reads. The measurements behind them are in journal/slow-networks.md.
+// safety of reads. The measurements behind them are in journal/decisions/slow-networks.md.
 #pragma once
 
 #include "core/base/runtime.h"

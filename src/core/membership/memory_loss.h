@@ -1,5 +1,5 @@
 // Lost memory is zero, like the port words and the epoch of a new pool. These functions tell the
-// two apart by words on other pages. See journal/lost-port-words.md.
+// two apart by words on other pages. See journal/bugs/lost-port-words.md.
 //
 // Each word is loaded before the one that it proves lost, so a concurrent attach is no false alarm.
 #pragma once

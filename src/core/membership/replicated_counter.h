@@ -1,4 +1,5 @@
-// A counter in the control region that one stray store cannot change. See journal/control-words.md.
+// A counter in the control region that one stray store cannot change. See
+// journal/decisions/control-words.md.
 //
 // It has three replicas, on different pages. Each has its own encoding, so a pattern that is
 // written over several of them gives no majority. Replica 0 is the plain value, for display.

@@ -4,7 +4,7 @@
 // publish, and reads each such key again after the last one. The scan's entries, overridden by the
 // amendments in their order, then hold exactly the publishes that committed before `finish` ended.
 // Atomic publishes wait while the amender lags. Once one has waited for most of its timeout, it
-// continues, and the amender fails with `unavailable`. See journal/consistent-export.md.
+// continues, and the amender fails with `unavailable`. See journal/decisions/consistent-export.md.
 #pragma once
 
 #include <map>

@@ -8,7 +8,8 @@ namespace {
 // Closing a segment and claiming the next cost more than the put between them. The nodes of a large
 // rack pause for up to two leases between remote calls, or wait for the processors of a shared
 // host. So they keep their segments, unless an allocation waits or that could take over two thirds
-// of a tenant's quota. See journal/slow-networks.md and journal/scheduling-policies.md.
+// of a tenant's quota. See journal/decisions/slow-networks.md and
+// journal/decisions/scheduling-policies.md.
 Duration compute_max_idle_timeout(const Port& port, const Layout& layout) {
   const PoolParameters& parameters = layout.parameters;
   const std::uint64_t quota_segment_count =

@@ -6,13 +6,13 @@ namespace rackpool {
 
 // Switches for tests and for the comparisons in bench/. Users get the defaults.
 struct Tuning {
-  // Off: every read invalidates its object. See journal/bounded-incoherence.md.
+  // Off: every read invalidates its object. See journal/decisions/bounded-incoherence.md.
   bool uses_stamps = true;
-  // Off: an unconditional publish that loses a race retries. See journal/hot-keys.md.
+  // Off: an unconditional publish that loses a race retries. See journal/decisions/hot-keys.md.
   bool supersedes_writes = true;
 
   // How a PageSource is cut into pages, and how many of them one load fetches, at most 16. Every
-  // node of a rack needs the same values. See journal/page-size-and-read-ahead.md.
+  // node of a rack needs the same values. See journal/decisions/page-size-and-read-ahead.md.
   std::size_t page_bytes = std::size_t{128} << 10;
   std::size_t extent_page_count = 8;
   // How many loads a PageReader has in flight besides its caller's.

@@ -1,5 +1,5 @@
 // Bounds the bytes of each tenant's values. It rests on samples of the pool and on no counter in
-// it, so it is right after any crash. See journal/byte-quota.md.
+// it, so it is right after any crash. See journal/decisions/byte-quota.md.
 //
 // Between two samples a node adds at most a segment plus its share of 0.5% of the pool, and less
 // for a tenant that is near its quota. A charge of over a segment is declared to the other nodes,

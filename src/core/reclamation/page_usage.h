@@ -6,7 +6,7 @@
 // The ranking is a segmented LRU: segments that were never reused and are not protected go first,
 // so a scan evicts only itself. A page that is loaded again soon after its eviction counts as
 // reused, which lets a new working set displace an old one. Protection without a use does not
-// displace what was used in the last seconds. See journal/eviction.md.
+// displace what was used in the last seconds. See journal/decisions/eviction.md.
 #pragma once
 
 #include <atomic>

@@ -4,7 +4,7 @@
 // allocation waits. Each failure shrinks the memory reserve, which lets it succeed and makes
 // layer loads end with an error. A large allocation has a size that an image or a request chose,
 // and does fail. To the rack, a waiting thread is a paused one, which the protocol tolerates at any
-// instruction. journal/exhausted-resources.md has the alternatives.
+// instruction. journal/decisions/exhausted-resources.md has the alternatives.
 
 #include <dlfcn.h>
 #include <pthread.h>

@@ -41,7 +41,7 @@ struct Settings {
   Duration image_retry_timeout = std::chrono::seconds(120);
   Duration mount_idle_timeout = std::chrono::minutes(5);
   // Empty by default: DAX mounts save each node its copy of an image, but need a second view of the
-  // pool, and a first start verifies whole layers. See journal/zero-copy-containers.md.
+  // pool, and a first start verifies whole layers. See journal/decisions/zero-copy-containers.md.
   std::filesystem::path fsdax_device;
   registry::ClientOptions registry;
   snapshotter::Options snapshotter;

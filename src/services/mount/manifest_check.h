@@ -1,5 +1,5 @@
 // The last check that a tenant gets only the layers of its own manifest
-// (journal/manifest-check.md).
+// (journal/decisions/manifest-check.md).
 //
 // It trusts only TreeKey::chain_id, which hashes the manifest's diffIDs, and which the registry
 // client or containerd has computed. It follows hashes from there to the mounted file systems:

@@ -184,7 +184,7 @@ void set_blob_option(CURL* handle, CURLoption option, const std::string& text) {
 void set_tls_options(CURL* handle, const TlsSettings& tls) {
   curl_easy_setopt(handle, CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
   // The hashed directory is searched on demand. The equivalent bundle would be parsed in full for
-  // each handle (journal/registry-client.md).
+  // each handle (journal/decisions/registry-client.md).
   curl_easy_setopt(handle, CURLOPT_CAINFO, static_cast<char*>(nullptr));
   curl_easy_setopt(handle, CURLOPT_CAPATH, "/etc/ssl/certs");
   set_blob_option(handle, CURLOPT_CAINFO_BLOB, tls.ca_pem);

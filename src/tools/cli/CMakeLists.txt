@@ -8,8 +8,8 @@ target_compile_definitions(rackpool_cli_main PUBLIC RACKPOOL_VERSION="${PROJECT_
 # Argument parsing is not hot, and CLI11 compiles faster at this level.
 target_compile_options(rackpool_cli_main PUBLIC -O1)
 target_link_libraries(rackpool_cli_main PUBLIC rackpool_rack CLI11::CLI11)
-# Relocating libstdc++.so takes a fifth of a command's time (journal/command-line.md). No other
-# shared library of these programs may need it.
+# Relocating libstdc++.so takes a fifth of a command's time (journal/decisions/command-line.md).
+# No other shared library of these programs may need it.
 if(NOT RACKPOOL_SANITIZER)
   target_link_options(rackpool_cli_main PUBLIC -static-libstdc++ -static-libgcc)
 endif()

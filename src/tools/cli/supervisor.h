@@ -1,5 +1,5 @@
 // Runs a command so that none of its processes outlives its lock, even if this process, the
-// supervisor or the node is stopped or killed. See journal/lock-command.md.
+// supervisor or the node is stopped or killed. See journal/decisions/lock-command.md.
 #pragma once
 
 #include <string>

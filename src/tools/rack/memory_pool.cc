@@ -91,7 +91,8 @@ Result<bool> mount_huge_page_tmpfs(const fs::path& mount_point) {
 }
 
 // The first touch of a huge page can take milliseconds, under a kernel lock that other nodes' read
-// sections wait for, or in an event loop of the pool process. See journal/slow-networks.md.
+// sections wait for, or in an event loop of the pool process. See
+// journal/decisions/slow-networks.md.
 Status populate_pool(const fs::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   if (!file) return make_system_error(concatenate("cannot open ", path.native()));

@@ -2,7 +2,7 @@
 //
 // Its holder inherits the priority of a real-time waiter until it unlocks. Unlike
 // PriorityInheritingMutex it unlocks with plain stores, because a second atomic instruction slows
-// batched lookups by 7% (journal/torture-findings.md). Invariants:
+// batched lookups by 7% (journal/bugs/torture-findings.md). Invariants:
 //
 // 1. `holder_` alone provides mutual exclusion. `inheritance_futex_` affects only priorities.
 // 2. The kernel keeps an inherited priority apart from the thread's own, and removes it when the

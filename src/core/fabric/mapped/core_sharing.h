@@ -1,6 +1,6 @@
 // Linux wakes a real-time thread on another core, and then rebalances the cores. For the renewals
 // of 1,000 nodes, those interrupts can saturate a virtual machine. See
-// journal/renewals-saturated-a-large-rack.md.
+// journal/bugs/renewals-saturated-a-large-rack.md.
 #pragma once
 
 #include "core/base/priority_boost.h"

@@ -1,5 +1,5 @@
 // The writer of a node without a protection key: a small process that alone maps the pool writable,
-// and executes the node's requests from shared memory. See journal/writer-process.md.
+// and executes the node's requests from shared memory. See journal/decisions/writer-process.md.
 //
 // Invariants:
 // 1. The node maps the pool read-only, and changes no page protection while it is attached.

@@ -1,5 +1,5 @@
 // Admits one formatter of a DAX device among all hosts, with loads and stores only. Its words lie
-// in the last lines of the header's page. See journal/device-formatting.md.
+// in the last lines of the header's page. See journal/decisions/device-formatting.md.
 #pragma once
 
 #include "core/base/process_local.h"

@@ -1,4 +1,4 @@
-// Detects a stale pool file. See journal/pool-rollback.md.
+// Detects a stale pool file. See journal/decisions/pool-rollback.md.
 //
 // The file holds a counter that rises with its changes, and two witnesses outside the file hold
 // values that it has reached. The volatile one is in shared memory: it follows every change, and

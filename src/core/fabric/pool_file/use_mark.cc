@@ -12,7 +12,8 @@
 // 5. A stop after such a failure records a hash of the cached contents. The file opens only while
 //    it matches, which a remount or the eviction of an unwritten page ends.
 //
-// A DAX device has no mark, since its memory depends on no host. See journal/pool-rollback.md.
+// A DAX device has no mark, since its memory depends on no host. See
+// journal/decisions/pool-rollback.md.
 
 #include <fcntl.h>
 #include <sys/file.h>

@@ -1,6 +1,6 @@
 // Delay-based congestion control for a link over a network. A read section takes up to a dozen
 // round trips, which must end within the lease, so under overload threads queue here and not in the
-// network. See journal/slow-networks.md.
+// network. See journal/decisions/slow-networks.md.
 #pragma once
 
 #include <atomic>

@@ -3,7 +3,7 @@
 // Waking a thread on an idle core costs several times a loopback round trip, above all in a virtual
 // machine. Polling avoids that, but wastes a core on a quiet connection. So a thread polls only
 // while nearly all of its recent waits were short and in quick succession. See
-// journal/tcp-round-trips.md.
+// journal/decisions/tcp-round-trips.md.
 #pragma once
 
 #include <sched.h>

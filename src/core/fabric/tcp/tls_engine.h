@@ -1,5 +1,5 @@
 // TLS between two byte queues, without any I/O. Its user moves many records per system call, where
-// Asio's TLS stream moves one. See journal/tcp-round-trips.md.
+// Asio's TLS stream moves one. See journal/decisions/tcp-round-trips.md.
 #pragma once
 
 #include "core/fabric/tcp/byte_queue.h"

@@ -35,7 +35,7 @@ struct StoreOptions {
   // Uncompressed bytes between checkpoints, which is the unit of a refetch.
   std::uint64_t checkpoint_interval_bytes = 8 << 20;
   // Whether idle cores inflate a gzip layer ahead of its stream. With fewer than 8 cores the
-  // doubled work gains nothing. See journal/parallel-inflate.md.
+  // doubled work gains nothing. See journal/decisions/parallel-inflate.md.
   bool inflate_in_parallel = std::thread::hardware_concurrency() >= 8;
   ImageLimits limits;
   // How many bytes of tables `directory` may hold. Zero: half of its file system.

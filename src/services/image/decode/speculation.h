@@ -3,7 +3,7 @@
 // The part is inflated twice, after two different synthetic windows. A byte that is equal in both
 // outputs is a literal. Any other pair of bytes encodes the index of the window byte that it is a
 // copy of. Once the true window is known, one table lookup per byte gives the true output.
-// See journal/parallel-inflate.md.
+// See journal/decisions/parallel-inflate.md.
 #pragma once
 
 #include <optional>

@@ -15,7 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kProgressInterval = 100ms;
 constexpr unsigned kMaxWorkerCount = 16;
-// Their stores wait for the network, whatever the core count. See journal/tcp-separate-machines.md.
+// Their stores wait for the network, whatever the core count. See
+// journal/decisions/tcp-separate-machines.md.
 constexpr unsigned kRemotePoolWorkerCount = 48;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
 // How long a load from another repository may make no progress before a waiter uses its own.

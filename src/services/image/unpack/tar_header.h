@@ -1,7 +1,7 @@
 // The encodings of a tar entry's metadata: header blocks, PAX records and sparse maps.
 //
 // Tar readers disagree about many archives. These functions read each as containerd's reader, Go's
-// archive/tar, does (journal/containerd-as-oracle.md). Every failure is `corrupt`.
+// archive/tar, does (journal/decisions/containerd-as-oracle.md). Every failure is `corrupt`.
 #pragma once
 
 #include <cstdint>

@@ -12,7 +12,7 @@ namespace rackpool::mount {
 namespace {
 
 // A starting container sends its next request within this time, and a worker that has not gone to
-// sleep answers it sooner (journal/fuse-latency.md).
+// sleep answers it sooner (journal/decisions/fuse-latency.md).
 constexpr auto kSpinDuration = std::chrono::microseconds(100);
 // A worker wakes another after finding this many requests in a row already waiting. One miss sends
 // up to three, which one worker answers sooner than it wakes a second.

@@ -1,4 +1,4 @@
-// Inode numbers that differ between layers (journal/repeated-inode-numbers.md).
+// Inode numbers that differ between layers (journal/bugs/repeated-inode-numbers.md).
 //
 // containerd takes files with equal st_ino for hard links of one file, whatever their st_dev is.
 // An EROFS inode's number is its offset, so a layer's relocated image repeats the plain image at an

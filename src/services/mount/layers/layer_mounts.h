@@ -16,7 +16,7 @@ namespace rackpool::mount {
 
 // `xino` would put the layer into the high bits of st_ino. A program that keeps st_ino in a double
 // would then take different files for hard links of one, and a 32-bit program's stat would fail
-// (journal/inode-numbers.md).
+// (journal/decisions/inode-numbers.md).
 inline constexpr const char* kInodeOption = "xino=off";
 
 // Ends the name of a mount point during its removal.

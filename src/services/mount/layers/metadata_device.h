@@ -1,7 +1,7 @@
 // Mounting a layer with its inodes and directories on a second EROFS device, a file on tmpfs.
 //
 // EROFS reads metadata one block at a time, so each block would cost a FUSE round trip
-// (journal/start-processor-time.md).
+// (journal/decisions/start-processor-time.md).
 #pragma once
 
 #include <filesystem>

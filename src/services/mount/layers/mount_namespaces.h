@@ -1,5 +1,5 @@
 // The mount namespaces that keep a node's layers out of the host's mount table, which the kernel
-// copies and runc parses for every container (journal/mount-namespaces.md).
+// copies and runc parses for every container (journal/decisions/mount-namespaces.md).
 #pragma once
 
 #include <filesystem>

@@ -1,5 +1,5 @@
 // Read-ahead across files. A program that reads small files in directory order otherwise waits for
-// one FUSE round trip per file (journal/fuse-latency.md).
+// one FUSE round trip per file (journal/decisions/fuse-latency.md).
 #pragma once
 
 #include "services/mount/layers/served_layers.h"

@@ -1,5 +1,5 @@
 // Replaying an image's trace when its first container starts on this node, and recording what the
-// first containers still miss (journal/start-traces.md).
+// first containers still miss (journal/decisions/start-traces.md).
 #pragma once
 
 #include <condition_variable>

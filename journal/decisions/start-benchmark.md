@@ -73,7 +73,7 @@ On an idle rack both starts are faster in every run. Each time is the median ove
 | 6b03c80 | 3 | 283 ms | 222 ms | 1.27x | 243 ms | 210 ms | 1.15x |
 
 The scenarios `containerd` and `processor` ran once, after run 1 of 6b03c80, `unusual` after run 2, and
-`unrecorded` and `memory` after run 3. [All results](../bench/results/README.md) has their figures. Three are
+`unrecorded` and `memory` after run 3. [All results](../../bench/results/README.md) has their figures. Three are
 worse than those of a79cfd0, which come from another virtual machine:
 
 | What | a79cfd0 | 6b03c80 |

@@ -38,4 +38,4 @@ An import can take a tenant beyond its quota, which then refuses its puts until 
 
 The test of these fixes, a model-run test, filled 64 MiB with values of five sizes up to 1 MiB. Three imports still lacked one of 150, because small values had taken the room of large
 ones. Small values are now imported last. The case `large-and-small` failed in 4 of 8 runs before that, and in none of 8 after.
-The order of the large ones is [planned](import-packing.md).
+The order of the large ones is [planned](../decisions/import-packing.md).

@@ -115,7 +115,7 @@ At 9,000 the leases alone fill the link, so no pacing of calls can help. A longe
 deadline. What is left is fewer packets for each lease: half of them are bare acknowledgements, and the nodes of one machine could share a connection.
 
 The independent check of `5442302` then failed both runs of `slow_network.py`, with 1 and 2 false fences (see
-[torture-findings.md](torture-findings.md)), so the passes in the table of steps were not the whole distribution. Not tried: a paced record is
+[torture-findings.md](../bugs/torture-findings.md)), so the passes in the table of steps were not the whole distribution. Not tried: a paced record is
 already up to 0.5 s old when its node fails, and fences come after about 0.9 s. Adding the pacing's share to the deadline would give that
 time back to sections, but costs a tick more where ticks are slow, which is where fences are already late.
 

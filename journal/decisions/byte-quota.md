@@ -40,7 +40,7 @@ The test of these fixes, a model-run test, then found three regressions:
 | Eight concurrent atomic publishes of one node saved up to 214 MiB | Each sample forgot the blocks that were admitted but not committed | A node adds its pending writes to each sample |
 | A tenant with values of 1 MiB and 60 kB was refused at 32 of 48 MiB | Tails were charged although small values had filled them | Tails are scaled down to the unused bytes of closed segments, plus one segment. Without that margin, a second node admitted one more value in 46 of 48 runs of `OneTenantCannotFillThePoolAgainstAnother` under the thread sanitizer |
 
-The pending writes of other nodes were in no sample either; see [atomic-publishes-shared-no-quota.md](atomic-publishes-shared-no-quota.md).
+The pending writes of other nodes were in no sample either; see [atomic-publishes-shared-no-quota.md](../bugs/atomic-publishes-shared-no-quota.md).
 
 ## Tests
 

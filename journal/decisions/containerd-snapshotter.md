@@ -60,7 +60,7 @@ containerd gives a proxy plugin only 1 s for its handshake, because its `Connect
 `MinConnectTimeout` at zero. It then fails every call until it has connected again. On one emulated core
 beside a starting containerd, the lazy start missed that in 4 of 30 first pulls ("timed out waiting for
 server handshake"). The first guess, that the CRI plugin was not initialised yet, was wrong. The fix is in
-[its own entry](missed-containerd-handshake.md).
+[its own entry](../bugs/missed-containerd-handshake.md).
 
 Debian's Abseil has its deadlock detection on. Turning it off changed a `Stat` call from 0.20-0.31 ms
 to 0.15-0.21 ms, which is nothing beside a start, so it stays on.

@@ -3,7 +3,7 @@
 **Found by** a run of `.ci/run`, in `test_healthy_node_waits_at_most_2_s_for_a_slow_loader[processor-tcp]`: the waiter needed 3.5 s.
 
 **Cause.** Over TCP, the whole duration of a monitor's step was credit, because a step can queue behind the node's own stores. A trace showed steps
-of 100 ms in which the process had been stopped. [slow-loaders.md](slow-loaders.md) fixed that for the other back ends only.
+of 100 ms in which the process had been stopped. [slow-loaders.md](../decisions/slow-loaders.md) fixed that for the other back ends only.
 
 **Fix.** After a sleep that ended 50 ms late, which no link causes, the limit on a step's credit applies over TCP too, for one window.
 A first version limited only the step before the late sleep, and left 3 of 96 waits above 2 s.

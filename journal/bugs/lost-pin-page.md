@@ -31,4 +31,4 @@ advisory load history, under a 32-bit check, while it has a pin. A pinned segmen
 | Signals, usage, load history, load locks, load progress | Advisory: a wait, a repeated load or an early eviction |
 | Recovery words | The rollback is repeated |
 | Transactions | See [lost-descriptor-page.md](lost-descriptor-page.md) |
-| Index | See [lost-index-memory.md](lost-index-memory.md) |
+| Index | See [lost-index-memory.md](../decisions/lost-index-memory.md) |

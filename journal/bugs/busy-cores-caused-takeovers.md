@@ -1,6 +1,6 @@
 # Nodes on busy cores took each other's loads over
 
-**Found by** the model-run measurements in [slow-loaders.md](slow-loaders.md).
+**Found by** the model-run measurements in [slow-loaders.md](../decisions/slow-loaders.md).
 
 **Symptom.** Eight TCP nodes pulled 12 layers of 16 MiB on two cores beside three busy loops. In 2 of 44 runs they downloaded 1.17 and 1.33 times the bytes.
 

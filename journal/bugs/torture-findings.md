@@ -1,6 +1,6 @@
 # What the independent check found
 
-The check was written from the promises and the public headers ([torture-checker.md](torture-checker.md)).
+The check was written from the promises and the public headers ([torture-checker.md](../decisions/torture-checker.md)).
 No run has returned a stale, torn or foreign byte. These are the findings, in the order found. Most
 runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
 
@@ -18,11 +18,11 @@ runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
 | 8 | Over TCP at 1,000 nodes, a node's first allocation takes about 1,000 round trips (20 s) and a recovery 5 s | `liveness`, `recovery_deadline` | Fixed; see 11 for what remains |
 | 9 | A joining node is fenced before its lease thread has run | `false_fence`, under the thread sanitizer and overload | The joining thread now gets a priority boost |
 | 10 | A healthy node's value becomes `corrupt` through another node's wild stores. It had given up a sparse segment, and the ticking node had merged that into a writable one | `damage_containment`: 8 values in 437 scribbles at 256 nodes | Fixed: such values move into a segment that is sealed and verified before the commit. 1,032 scribbles in the long runs then damaged no other node's value |
-| 11 | Over TCP at 1,000 nodes on one machine that other jobs also load, the rack collapses: calls block for 20 to 80 s, and up to 582 healthy nodes are fenced | `liveness`, `false_fence` | Fixed; see [thousand-nodes-over-tcp.md](thousand-nodes-over-tcp.md). Three runs of `d958b58` passed, two of them under overload. One of three runs of `f2cc354` failed; see 17 |
+| 11 | Over TCP at 1,000 nodes on one machine that other jobs also load, the rack collapses: calls block for 20 to 80 s, and up to 582 healthy nodes are fenced | `liveness`, `false_fence` | Fixed; see [thousand-nodes-over-tcp.md](../decisions/thousand-nodes-over-tcp.md). Three runs of `d958b58` passed, two of them under overload. One of three runs of `f2cc354` failed; see 17 |
 | 12 | A node that is detached during a revocation still reports `fenced_peer`, although the peer lives on | `failure_after_fence`, twice during 11 | Fixed. Not reproduced again, because it needs the overload of 11 |
-| 13 | The docs promised that lost memory is always detected, while a hole in the index alone reads as absent keys | Reading the docs against each other | Fixed: empty slots are not zero ([lost-index-memory.md](lost-index-memory.md)) |
+| 13 | The docs promised that lost memory is always detected, while a hole in the index alone reads as absent keys | Reading the docs against each other | Fixed: empty slots are not zero ([lost-index-memory.md](../decisions/lost-index-memory.md)) |
 | 14 | At 1,000 nodes, reads of the hottest source block for 22 s. Two of two long runs ended on a blocked call, after 29 s and 218 s; runs of 60 s and less had passed | `liveness` | A convoy: each holder of the load lock waited 0.7 s for space, and each handover counted as progress. Changed in `28fc6f8`. The second run's call was not identified, and one false fence during the first run's teardown is unexplained |
-| 15 | With the bulk load at 1,000 nodes on 20 cores, 1,261 and 1,418 healthy nodes are fenced while the kernel first touches the pool's pages | `false_fence` | At first only the test populated its pool. Now `up` does too; see [slow-networks.md](slow-networks.md) |
+| 15 | With the bulk load at 1,000 nodes on 20 cores, 1,261 and 1,418 healthy nodes are fenced while the kernel first touches the pool's pages | `false_fence` | At first only the test populated its pool. Now `up` does too; see [slow-networks.md](../decisions/slow-networks.md) |
 | 16 | The first pacing of read sections made a `get` on a rack of 3 nodes take 50, 203, 543 and 1,083 ms with 5, 20, 30 and 50 ms of injected delay, and no test covered it | Reading the change, then `rackpool fault delay` | The pause now scales with the rack's threads, and has a test. Not measured again here |
 | 17 | On `f2cc354`, three of seven runs fence 1, 495 and 827 healthy nodes, and two of them miss deadlines by up to 35 s | `false_fence`, both deadlines, `liveness` | First attributed to lack of processor time. That was the trigger; [the diagnosis](#diagnosis-of-the-three-failures-of-f2cc354) finds three defects in the system and one in the check |
 | 18 | The pool process accepts only protocol version 2, so nodes cannot be upgraded one at a time from version 1 | Reading the change | Not changed; to be stated in the upgrade instructions |
@@ -45,7 +45,7 @@ runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
 
 At `d123618` both 10-minute runs failed: after 29 s, three page reads had blocked for 20 to 22 s, with one
 false fence while the run was being ended; after 218 s, one unidentified call had blocked for 20 s. The
-first was a convoy under a load lock ([eviction.md](eviction.md)). The one run after that fix, at
+first was a convoy under a load lock ([eviction.md](../decisions/eviction.md)). The one run after that fix, at
 `fc9e882`, passed with 24,712 faults.
 
 ## The check of `d958b58`
@@ -63,7 +63,7 @@ were my suspicions, and all were wrong:
 | The pool process sends lines straight from the pool after a revocation | The revocation waits for the send, and the last line of a response leaves only after the attachment check |
 | Frames that are installed early outlive a lost link | Each was acknowledged while the port was attached, and the loss fails the whole call |
 
-Mapping every statement of the manual to a test left seven groups without one; [promises.md](../docs/promises.md)
+Mapping every statement of the manual to a test left seven groups without one; [promises.md](../../docs/promises.md)
 lists them. A throwaway program confirmed the limits of 1,024 sessions and 48 applications, the forwarding of `SIGBUS`
 and the rule for `fork`.
 
@@ -260,7 +260,7 @@ under the sanitizer, and 900 stopped and 900 running ones gave no late store.
 
 ## The check of `5442302`
 
-Each command ran once; [the list of runs](#all-runs-of-5442302) and [simulator.md](simulator.md) have the figures.
+Each command ran once; [the list of runs](#all-runs-of-5442302) and [simulator.md](../decisions/simulator.md) have the figures.
 The nine runs of `rackpool torture` passed. The audits of the bulk runs logged up to 301 `corrupt` values, of which only the
 sampled keys are judged. Both runs of `slow_network.py` failed `false_fence`, and no other check.
 
@@ -277,7 +277,7 @@ section: `find`, a load of the header, a nested `get` and a load of the rest.
 
 The first two are proven: the sections outlasted `renew_deadline`. Pacing admits a section by the delay that has been measured
 so far, and cannot shorten one that is open when the link's rate halves. Samples of the epoch over loopback stayed below 40 ms.
-The one passing run with dips in [slow-networks.md](slow-networks.md) was therefore no proof that dips are safe.
+The one passing run with dips in [slow-networks.md](../decisions/slow-networks.md) was therefore no proof that dips are safe.
 
 The third is inferred. A history does not show when a call's pause ends and its section opens. The record's lag fits a section that
 opened about 1.3 s before the fence, just before the pool process slowed down.
@@ -413,12 +413,12 @@ The last three runs had 16 cores, beside another such run. At 9,000 packets a se
 
 In the first two runs, each of the three fenced nodes had just held a read section of several round trips, and rejoined. In the second run, the link slowed
 to about 0.4 s a round trip, and both sections lasted at least 1.2 s, which is beyond the
-[limit of a section](../docs/promises.md#deadlines). In the first, the pool process took up to 0.3 s to answer even over loopback; steal
+[limit of a section](../../docs/promises.md#deadlines). In the first, the pool process took up to 0.3 s to answer even over loopback; steal
 time is the inferred cause.
 
 ### What these runs do not cover
 
 - The longest lasted 90 s. The runs of 10 minutes above were not repeated on this commit.
 - Over TCP one machine serves 0.4 to 3.2% of the offered bulk lookups, so those rows check
-  overload, not 20M lookups/s. [slow-networks.md](slow-networks.md) has the runs on separate machines.
-- Like `up`, the runs populate their pool. They do not cover the [first touch of a sparse pool file](../docs/promises.md#deadlines).
+  overload, not 20M lookups/s. [slow-networks.md](../decisions/slow-networks.md) has the runs on separate machines.
+- Like `up`, the runs populate their pool. They do not cover the [first touch of a sparse pool file](../../docs/promises.md#deadlines).

@@ -1,6 +1,6 @@
 # An atomic publish was refused although the pool had space
 
-**Found by** the review of the journal, a model-run test, in the entry about seed 130273833 of [simulator.md](simulator.md).
+**Found by** the review of the journal, a model-run test, in the entry about seed 130273833 of [simulator.md](../decisions/simulator.md).
 
 **How it showed.** After stray stores into the summaries of free segments, `put_atomic` returned `full` in an empty pool. The simulator's last check had been given a retry for it.
 

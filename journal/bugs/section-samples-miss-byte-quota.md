@@ -19,6 +19,6 @@ tenant's large values, so its error can exceed 3% of the pool in either directio
 | A time limit for each section | Later puts, slow links and [shared samples](quota-samples-fenced-node.md) keep the error |
 | Renew the section between loads | Impossible after `find` |
 | Refuse within the margin of error | It refuses puts that are far below the quota |
-| Precise samples on another thread | A new node has none, as in [byte-quota.md](byte-quota.md), and an erase would not take effect at once |
+| Precise samples on another thread | A new node has none, as in [byte-quota.md](../decisions/byte-quota.md), and an erase would not take effect at once |
 
 **Test.** `SectionQuotaTest.APublishInASectionStaysWithinTheQuota`, which is expected to fail.

@@ -1,6 +1,6 @@
 # A join spent its first lease on clearing the cache
 
-**Found by** repeating the undiagnosed run of [native-back-end.md](native-back-end.md):
+**Found by** repeating the undiagnosed run of [native-back-end.md](../decisions/native-back-end.md):
 `rackpool torture --transport native --nodes 32 --duration 30s` on 2 cores.
 
 **Symptom.** Five runs with `CAP_SYS_NICE` passed. Without it, seeds 2, 4, 6 and 8 fenced 10 healthy incarnations. Each was

@@ -6,7 +6,7 @@
 
 **Cause.** `restore` cleared the segments' tenant tags, and only a background audit rebuilt them.
 
-**Fix.** The tags no longer exist; see [byte-quota.md](byte-quota.md).
+**Fix.** The tags no longer exist; see [byte-quota.md](../decisions/byte-quota.md).
 
 **Test.** `ByteQuotaTest` covers the mechanism. The script that showed it passes.
 

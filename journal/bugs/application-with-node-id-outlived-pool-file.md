@@ -10,7 +10,7 @@
 **Fix.** On the `file` back end, `down` recognises a daemon by the name of the process in its thread table. A native pool counts as used only while a pool process
 serves it. A mark in the port word would change the format, and miss the daemons of older releases.
 
-If the file is moved before `down`, that waits for the default lease (journal/lock-across-replaced-pool.md). For a longer lease, see journal/moved-file-with-a-long-lease.md.
+If the file is moved before `down`, that waits for the default lease (journal/bugs/lock-across-replaced-pool.md). For a longer lease, see journal/bugs/moved-file-with-a-long-lease.md.
 
 **Test.** `test_down_with_pool_file.py`: `test_down_fences_an_application_with_a_configured_node_id`.
 

@@ -15,7 +15,7 @@ Each call was tried on Linux 7.3, in a container and on an overlay with a tmpfs 
 
 The kernel answers these calls without a request to the node. `copy_file_range` fails without RackPool too, if a layer is on
 another file system than the writable one. The last two calls need another file system than EROFS. `xino=on` gives
-[wrong inode numbers](inode-numbers.md) in Node.js. Loop devices would fix `O_DIRECT`, but hide the reading thread, by which a
+[wrong inode numbers](../decisions/inode-numbers.md) in Node.js. Loop devices would fix `O_DIRECT`, but hide the reading thread, by which a
 refetch selects its tenant's credentials. Both would replace an error with a wrong result, so neither was adopted.
 
 **Test.** `test_call_on_an_unmodified_file_works_as_on_overlayfs`, expected to fail.

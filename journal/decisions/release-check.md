@@ -1,7 +1,7 @@
 # The check before the release
 
 These are all the runs of 87293aa, on one virtual machine of 32 cores. The only later source change starts
-[a watchdog](busy-core-stopped-a-renewal.md) later in a join.
+[a watchdog](../bugs/busy-core-stopped-a-renewal.md) later in a join.
 
 | `rackpool torture` | Seed | Fences | Slowest fence and rollback (ms) | Violations |
 |---|---|---|---|---|
