@@ -10,14 +10,10 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
-#include "core/fabric/link.h"
 #include "core/fabric/pool_file/formatting_claim.h"
 
 namespace rackpool {
 namespace {
-
-constexpr std::uint64_t kHeaderBytes = 4096;
-constexpr std::uint64_t kHugePageBytes = std::uint64_t{2} << 20;
 
 // A file or a DAX device.
 struct Storage {
@@ -120,9 +116,10 @@ Status clear_device(const std::filesystem::path& path, const Storage& storage,
   }
   if (!is_resumed && !claim.try_acquire())
     return make_error(ErrorCode::conflict, concatenate("another process is formatting ", path));
-  return write_words(storage, kHeaderBytes,
-                     layout.get_position(geometry.get_segment_offset(SegmentId{0})) - kHeaderBytes,
-                     [](std::uint64_t) { return std::uint64_t{0}; });
+  return write_words(
+      storage, kHeaderPageBytes,
+      layout.get_position(geometry.get_segment_offset(SegmentId{0})) - kHeaderPageBytes,
+      [](std::uint64_t) { return std::uint64_t{0}; });
 }
 
 Status write_headers(const Storage& storage, PoolHeader header) {
@@ -213,11 +210,6 @@ std::string find_header_problem(const Storage& storage, std::uint64_t format_ver
   return {};
 }
 
-tl::unexpected<Error> make_in_use_error(const std::filesystem::path& path) {
-  return make_error(ErrorCode::conflict,
-                    concatenate("pool file ", path, " is in use by nodes or another pool process"));
-}
-
 template <typename Transfer, typename Byte>
 Status transfer_bytes(Transfer transfer, const PoolFile& file, std::uint64_t position,
                       std::span<Byte> bytes) {
@@ -244,33 +236,6 @@ tl::unexpected<Error> make_restorable_error(const std::filesystem::path& path,
                                             std::string_view problem) {
   return make_pool_file_error(
       path, concatenate(problem, "; 'rackpool restore' accepts its contents as a new pool"));
-}
-
-PoolFileLayout::PoolFileLayout(const Geometry& geometry)
-    : fault_states(kHeaderBytes),
-      line_queues(fault_states + geometry.port_count * sizeof(FaultState)),
-      thread_tables(round_up(line_queues + sizeof(LineQueues), kHeaderBytes)),
-      address_space(
-          round_up(thread_tables + geometry.port_count * sizeof(ThreadTable), kHugePageBytes)),
-      trailer(address_space + round_up(to_integer(geometry.get_end_offset()), kHeaderBytes)),
-      // A DAX device is mapped in whole huge pages.
-      file_bytes(round_up(trailer + kHeaderBytes, geometry.is_native != 0 ? kHugePageBytes : 1)) {}
-
-Status validate_geometry(const Geometry& geometry) {
-  // The last 4 KiB frame has no cache tag.
-  constexpr std::uint64_t kMaxBytes = (std::uint64_t{1} << kOffsetBits) - 2 * kHeaderBytes;
-  const bool is_valid =
-      geometry.pool_id != 0 && geometry.port_count >= 1 && geometry.port_count <= kMaxNodeCount &&
-      geometry.segment_shift >= 6 && geometry.segment_shift <= 31 && geometry.segment_count >= 1 &&
-      geometry.segment_count < std::uint64_t{1} << 32 && geometry.control_bytes < kMaxBytes &&
-      to_integer(geometry.get_end_offset()) <= kMaxBytes;
-  if (is_valid) return {};
-  return make_error(
-      ErrorCode::invalid_argument,
-      concatenate("invalid pool geometry: port_count ", geometry.port_count, " (1 to ",
-                  kMaxNodeCount, "), segment_count ", geometry.segment_count, ", segment_shift ",
-                  geometry.segment_shift, ", control_bytes ", geometry.control_bytes,
-                  " (less than 16 TiB in total)"));
 }
 
 Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
@@ -305,10 +270,7 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
 
 PoolFile::PoolFile(std::filesystem::path path, ProcessLocalDescriptor descriptor,
                    const std::optional<DaxDevice>& device, const Geometry& geometry)
-    : path_(std::move(path)),
-      descriptor_(std::move(descriptor)),
-      device_(device),
-      geometry_(geometry) {}
+    : LockableFile(std::move(path), std::move(descriptor)), device_(device), geometry_(geometry) {}
 
 bool PoolFile::has_magic_number(const std::filesystem::path& path) {
   return read_unchecked_header(path).magic == PoolHeader::kMagic;
@@ -366,16 +328,6 @@ Status PoolFile::write_words(PoolOffset offset, std::span<const std::uint64_t> w
   return write_bytes(PoolFileLayout(geometry_).get_position(offset), std::as_bytes(words));
 }
 
-bool PoolFile::try_lock_range(short type, off_t start, off_t length) const {
-  struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
-  return fcntl(get_descriptor(), F_OFD_SETLK, &range) == 0;
-}
-
-bool PoolFile::is_range_locked(off_t start, off_t length) const {
-  struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
-  return fcntl(get_descriptor(), F_OFD_GETLK, &range) != 0 || range.l_type != F_UNLCK;
-}
-
 bool PoolFile::is_same_file(const PoolFile& other) const {
   struct stat own_status = {};
   struct stat other_status = {};
@@ -392,49 +344,6 @@ bool PoolFile::is_replaced() const {
          (opened.st_dev != current.st_dev || opened.st_ino != current.st_ino);
 }
 
-bool PoolFile::try_lock_incarnation(Incarnation incarnation) const {
-  return try_lock_range(F_WRLCK, static_cast<off_t>(incarnation), 1);
-}
-
-bool PoolFile::is_incarnation_locked(Incarnation incarnation) const {
-  return is_range_locked(static_cast<off_t>(incarnation), 1);
-}
-
-Status PoolFile::lock_for_mapped_node(FilePreparer prepare_file) const {
-  struct stat file_status = {};
-  struct stat namespace_status = {};
-  if (fstat(get_descriptor(), &file_status) != 0 ||
-      stat("/proc/self/ns/pid", &namespace_status) != 0) {
-    return make_system_error("cannot identify the pid namespace (/proc/self/ns/pid)");
-  }
-  if (file_status.st_uid != geteuid()) {
-    return make_error(ErrorCode::access_denied,
-                      concatenate("pool file ", path_, " belongs to user ", file_status.st_uid,
-                                  ", whose nodes could not revoke a node of user ", geteuid()));
-  }
-  const off_t own = kNamespaceLocks + 1 + static_cast<std::uint32_t>(namespace_status.st_ino);
-  if (!try_lock_range(F_RDLCK, own, 1)) {
-    return make_error(ErrorCode::access_denied,
-                      concatenate("pool file ", path_, " is served by a pool process"));
-  }
-  if (is_range_locked(kNamespaceLocks, own - kNamespaceLocks) ||
-      is_range_locked(own + 1, kNamespaceLockCount)) {
-    return make_error(ErrorCode::access_denied,
-                      concatenate("pool file ", path_, " has nodes in another pid namespace, ",
-                                  "which could not revoke this one"));
-  }
-  return mark_in_use(prepare_file);
-}
-
-Status PoolFile::check_has_no_writer() const {
-  return has_writer() ? make_in_use_error(path_) : Status{};
-}
-
-Status PoolFile::lock_exclusively() const {
-  if (try_lock_range(F_WRLCK, 0, kNamespaceLocks + kNamespaceLockCount)) return {};
-  return make_in_use_error(path_);
-}
-
 Status PoolFile::write_header(const PoolHeader& header) const {
   RACKPOOL_TRY(synchronise());
   RACKPOOL_TRY(write_headers({get_descriptor()}, header));
@@ -446,10 +355,14 @@ Status PoolFile::set_pool_id(std::uint64_t pool_id) {
   return write_header({.geometry = geometry_});
 }
 
+Status PoolFile::lock_for_mapped_node(FilePreparer prepare_file) const {
+  RACKPOOL_TRY(lock_as_mapped_node());
+  return mark_in_use(prepare_file);
+}
+
 Status PoolFile::lock_for_pool_process(FilePreparer prepare_file) const {
-  if (try_lock_range(F_WRLCK, kNamespaceLocks, kNamespaceLockCount))
-    return mark_in_use(prepare_file);
-  return make_in_use_error(path_);
+  RACKPOOL_TRY(lock_as_writer());
+  return mark_in_use(prepare_file);
 }
 
 }  // namespace rackpool

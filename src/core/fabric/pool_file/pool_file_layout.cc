@@ -1,0 +1,37 @@
+#include "core/fabric/pool_file/pool_file_layout.h"
+
+#include "core/base/errors.h"
+#include "core/fabric/link.h"
+#include "core/fabric/link_faults.h"
+
+namespace rackpool {
+
+PoolFileLayout::PoolFileLayout(const Geometry& geometry)
+    : fault_states(kHeaderPageBytes),
+      line_queues(fault_states + geometry.port_count * sizeof(FaultState)),
+      thread_tables(round_up(line_queues + sizeof(LineQueues), kHeaderPageBytes)),
+      address_space(
+          round_up(thread_tables + geometry.port_count * sizeof(ThreadTable), kHugePageBytes)),
+      trailer(address_space + round_up(to_integer(geometry.get_end_offset()), kHeaderPageBytes)),
+      // A DAX device is mapped in whole huge pages.
+      file_bytes(
+          round_up(trailer + kHeaderPageBytes, geometry.is_native != 0 ? kHugePageBytes : 1)) {}
+
+Status validate_geometry(const Geometry& geometry) {
+  // The last 4 KiB frame has no cache tag.
+  constexpr std::uint64_t kMaxBytes = (std::uint64_t{1} << kOffsetBits) - 2 * kHeaderPageBytes;
+  const bool is_valid =
+      geometry.pool_id != 0 && geometry.port_count >= 1 && geometry.port_count <= kMaxNodeCount &&
+      geometry.segment_shift >= 6 && geometry.segment_shift <= 31 && geometry.segment_count >= 1 &&
+      geometry.segment_count < std::uint64_t{1} << 32 && geometry.control_bytes < kMaxBytes &&
+      to_integer(geometry.get_end_offset()) <= kMaxBytes;
+  if (is_valid) return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      concatenate("invalid pool geometry: port_count ", geometry.port_count, " (1 to ",
+                  kMaxNodeCount, "), segment_count ", geometry.segment_count, ", segment_shift ",
+                  geometry.segment_shift, ", control_bytes ", geometry.control_bytes,
+                  " (less than 16 TiB in total)"));
+}
+
+}  // namespace rackpool
