@@ -1,0 +1,1 @@
+rackpool_add_test_program(services_test rackpool_support)
