@@ -1,0 +1,192 @@
+#include "services/support/database.h"
+
+#include <fcntl.h>
+#include <sqlite3.h>
+#include <sys/stat.h>
+
+#include "core/base/errors.h"
+#include "services/support/file_replacement.h"
+
+namespace rackpool {
+namespace {
+
+// Disk space that the log keeps allocated, so that about 100 pages can change on a full disk.
+constexpr off_t kPreallocatedLogBytes = 512 << 10;
+
+// In the exclusive locking mode, SQLite maps no file, so a disk error cannot raise SIGBUS.
+constexpr const char* kConnectionSettings = R"(
+  PRAGMA locking_mode = EXCLUSIVE;
+  PRAGMA synchronous = NORMAL;
+  PRAGMA journal_mode = WAL;
+  PRAGMA secure_delete = ON;
+  PRAGMA foreign_keys = ON;
+  PRAGMA cell_size_check = ON;
+  PRAGMA temp_store = MEMORY;
+)";
+
+using Statement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)>;
+
+int bind_parameter(const Statement& statement, int index, const SqlParameter& parameter) {
+  if (!parameter.is_blob) return sqlite3_bind_int64(statement.get(), index, parameter.integer);
+  // A null pointer would bind NULL.
+  const char* data = parameter.bytes.empty() ? "" : parameter.bytes.data();
+  return sqlite3_bind_blob64(statement.get(), index, data, parameter.bytes.size(), SQLITE_STATIC);
+}
+
+SqlRow read_row(const Statement& statement) {
+  SqlRow row(sqlite3_column_count(statement.get()));
+  for (int index = 0; index < std::ssize(row); ++index) {
+    if (sqlite3_column_type(statement.get(), index) == SQLITE_INTEGER) {
+      row[index].integer = sqlite3_column_int64(statement.get(), index);
+    } else if (const void* data = sqlite3_column_blob(statement.get(), index)) {
+      row[index].bytes.assign(static_cast<const char*>(data),
+                              sqlite3_column_bytes(statement.get(), index));
+    }
+  }
+  return row;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& path,
+                                                 std::span<const char* const> schema_scripts) {
+  std::unique_ptr<Database> database(new Database(path));
+  RACKPOOL_TRY(database->connect());
+  RACKPOOL_TRY(database->upgrade_schema(schema_scripts));
+  const std::string log_path = path.native() + "-wal";
+  database->log_file_ = FileDescriptor(::open(log_path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!database->log_file_) return make_system_error("cannot open " + log_path);
+  database->preallocate_log();
+  return database;
+}
+
+Database::~Database() { sqlite3_close(connection_); }
+
+Status Database::connect() {
+  // SQLite gives the log the mode of this file. Closing a descriptor of the file would release the
+  // lock of another Database in this process, so `mknod` creates it.
+  if (::mknod(path_.c_str(), S_IFREG | 0600, 0) != 0 && errno != EEXIST)
+    return make_system_error("cannot create " + path_.native());
+  // SQLite would take an empty file for a new database, and delete its log.
+  struct stat file{};
+  struct stat log{};
+  if (::stat(path_.c_str(), &file) == 0 && file.st_size == 0 &&
+      ::stat((path_.native() + "-wal").c_str(), &log) == 0 && log.st_size != 0) {
+    return make_error(ErrorCode::corrupt,
+                      concatenate("the database ", path_.native(), " is empty, but its log has ",
+                                  log.st_size, " bytes"));
+  }
+  RACKPOOL_TRY(check_result(sqlite3_open_v2(path_.c_str(), &connection_,
+                                            SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, nullptr)));
+  // Closing then neither waits for the disk nor releases the log's preallocated blocks.
+  RACKPOOL_TRY(
+      check_result(sqlite3_db_config(connection_, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr)));
+  return run_script(kConnectionSettings);
+}
+
+Status Database::upgrade_schema(std::span<const char* const> schema_scripts) {
+  RACKPOOL_ASSIGN(rows, query_rows("PRAGMA user_version"));
+  schema_version_ = rows.at(0).at(0).integer;
+  if (schema_version_ > schema_scripts.size()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate("the database ", path_.native(), " has schema version ", schema_version_,
+                    ", but this release supports versions up to ", schema_scripts.size()));
+  }
+  for (; schema_version_ < schema_scripts.size(); ++schema_version_) {
+    RACKPOOL_TRY(run_transaction([&] {
+      return run_script(concatenate(schema_scripts[schema_version_],
+                                    "; PRAGMA user_version = ", schema_version_ + 1));
+    }));
+  }
+  return {};
+}
+
+// A file system that cannot preallocate only loses the reserve.
+void Database::preallocate_log() const {
+  std::ignore = ::fallocate(log_file_.get(), FALLOC_FL_KEEP_SIZE, 0, kPreallocatedLogBytes);
+}
+
+Status Database::check_result(int result_code) const {
+  if (result_code == SQLITE_OK || result_code == SQLITE_DONE) return {};
+  std::string message =
+      concatenate("the database ", path_.native(), " failed: ", sqlite3_errmsg(connection_));
+  ErrorCode code = ErrorCode::io_error;
+  if (result_code == SQLITE_CORRUPT || result_code == SQLITE_NOTADB) code = ErrorCode::corrupt;
+  if (result_code == SQLITE_CONSTRAINT) code = ErrorCode::conflict;
+  if (result_code == SQLITE_FULL || result_code == SQLITE_IOERR || result_code == SQLITE_CANTOPEN) {
+    const int number = result_code == SQLITE_FULL ? ENOSPC : sqlite3_system_errno(connection_);
+    if (number != 0) message += ": " + std::generic_category().message(number);
+  }
+  return make_error(code, std::move(message));
+}
+
+Status Database::run_script(const std::string& sql) {
+  return check_result(sqlite3_exec(connection_, sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+Result<std::vector<SqlRow>> Database::query_rows(std::string_view sql,
+                                                 std::initializer_list<SqlParameter> parameters) {
+  const std::lock_guard lock(mutex_);
+  sqlite3_stmt* prepared = nullptr;
+  RACKPOOL_TRY(check_result(sqlite3_prepare_v2(connection_, sql.data(),
+                                               static_cast<int>(sql.size()), &prepared, nullptr)));
+  const Statement statement(prepared, sqlite3_finalize);
+  RACKPOOL_ASSERT(sqlite3_bind_parameter_count(prepared) == std::ssize(parameters));
+  for (int index = 0; const SqlParameter& parameter : parameters)
+    RACKPOOL_TRY(check_result(bind_parameter(statement, ++index, parameter)));
+  std::vector<SqlRow> rows;
+  int result_code = 0;
+  while ((result_code = sqlite3_step(prepared)) == SQLITE_ROW) rows.push_back(read_row(statement));
+  RACKPOOL_TRY(check_result(result_code));
+  return rows;
+}
+
+Status Database::execute(std::string_view sql, std::initializer_list<SqlParameter> parameters) {
+  RACKPOOL_TRY(query_rows(sql, parameters));
+  return {};
+}
+
+Status Database::run_transaction(const std::function<Status()>& body) {
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_ASSERT(sqlite3_get_autocommit(connection_) != 0);
+  // Runs after an exception too. Without an open transaction, the statement has no effect.
+  const auto roll_back = [](sqlite3* connection) {
+    sqlite3_exec(connection, "ROLLBACK", nullptr, nullptr, nullptr);
+  };
+  const std::unique_ptr<sqlite3, decltype(roll_back)> rollback_guard(connection_);
+  RACKPOOL_TRY(run_script("BEGIN"));
+  RACKPOOL_TRY(body());
+  return run_script("COMMIT");
+}
+
+Status Database::sync_commits() {
+  const std::lock_guard sync_lock(sync_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::int64_t change_count = sqlite3_total_changes64(connection_);
+  lock.unlock();
+  if (change_count == synced_change_count_) return {};
+  if (has_sync_failed_ || ::fdatasync(log_file_.get()) != 0) {
+    // A checkpoint writes the log's cached pages again, to the database file.
+    has_sync_failed_ = true;
+    RACKPOOL_TRY(purge_deleted_rows());
+    has_sync_failed_ = false;
+  }
+  // The database's directory may be new. SQLite has synchronised only its contents.
+  if (synced_change_count_ < 0) RACKPOOL_TRY(sync_file(path_.parent_path() / ".."));
+  synced_change_count_ = change_count;
+  return {};
+}
+
+Status Database::purge_deleted_rows() {
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_TRY(check_result(sqlite3_wal_checkpoint_v2(
+      connection_, nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr)));
+  preallocate_log();
+  // The first commit to an empty log synchronises the log's header. This one spares the next caller
+  // that wait, and the next commit repeats it after a failure.
+  std::ignore = run_script(concatenate("PRAGMA user_version = ", schema_version_));
+  return {};
+}
+
+}  // namespace rackpool

@@ -1,0 +1,95 @@
+// An SQLite database of a node's records.
+//
+// A commit survives a crash of the process at once, and a power loss after `sync_commits`. A power
+// loss discards only a suffix of the commits. Only the owner can read the files, and only one
+// Database can have them open. A damaged database is never replaced: calls fail with `corrupt`.
+#pragma once
+
+#include <concepts>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/base/file_descriptor.h"
+#include "rackpool/result.h"
+
+struct sqlite3;
+
+namespace rackpool {
+
+// The value of a `?` parameter. Strings are bound as BLOBs, so they need not be UTF-8.
+struct SqlParameter {
+  SqlParameter(std::integral auto value) : integer(static_cast<std::int64_t>(value)) {}
+  SqlParameter(const std::convertible_to<std::string_view> auto& value)
+      : is_blob(true), bytes(value) {}
+
+  bool is_blob = false;
+  std::int64_t integer = 0;
+  std::string_view bytes;
+};
+
+// One column of a result row. `integer` is set for an INTEGER, and `bytes` for a BLOB or TEXT.
+struct SqlValue {
+  std::int64_t integer = 0;
+  std::string bytes;
+};
+
+using SqlRow = std::vector<SqlValue>;
+
+// Thread-safe. Errors name the file. Their code is `corrupt`, `conflict` for a violated constraint,
+// or `io_error`.
+class Database {
+ public:
+  // Opens or creates the database at `path`. `schema_scripts[N]` upgrades schema version N to
+  // N + 1, and a database with a later version is refused. Opening a database that has the latest
+  // version needs no free disk space.
+  [[nodiscard]] static Result<std::unique_ptr<Database>> open(
+      const std::filesystem::path& path, std::span<const char* const> schema_scripts);
+  ~Database();
+
+  // Runs one statement. Outside `run_transaction`, it is a transaction of its own.
+  [[nodiscard]] Status execute(std::string_view sql,
+                               std::initializer_list<SqlParameter> parameters = {});
+  [[nodiscard]] Result<std::vector<SqlRow>> query_rows(
+      std::string_view sql, std::initializer_list<SqlParameter> parameters = {});
+  // Commits the statements of `body` if it succeeds, and otherwise none of them. The statements of
+  // other threads wait meanwhile. Transactions do not nest.
+  [[nodiscard]] Status run_transaction(const std::function<Status()>& body);
+
+  // Makes all commits so far survive a power loss. Other threads' statements do not wait for it.
+  [[nodiscard]] Status sync_commits();
+  // Does the same, and erases the bytes of deleted and replaced rows from the files. Call it after
+  // deleting credentials. Other threads' statements wait for its three synchronisations.
+  [[nodiscard]] Status purge_deleted_rows();
+
+ private:
+  explicit Database(std::filesystem::path path) : path_(std::move(path)) {}
+
+  [[nodiscard]] Status connect();
+  [[nodiscard]] Status upgrade_schema(std::span<const char* const> schema_scripts);
+  [[nodiscard]] Status run_script(const std::string& sql);
+  [[nodiscard]] Status check_result(int result_code) const;
+  void preallocate_log() const;
+
+  const std::filesystem::path path_;
+  // SQLite's write-ahead log.
+  FileDescriptor log_file_;
+
+  // Guards the two members below. It precedes `mutex_` in lock order.
+  std::mutex sync_mutex_;
+  // The value of sqlite3_total_changes64 before the latest successful `sync_commits`.
+  std::int64_t synced_change_count_ = -1;
+  // After a failed fsync, the next one succeeds without writing the lost blocks.
+  bool has_sync_failed_ = false;
+
+  // Guards the members below.
+  std::recursive_mutex mutex_;
+  sqlite3* connection_ = nullptr;
+  std::size_t schema_version_ = 0;
+};
+
+}  // namespace rackpool

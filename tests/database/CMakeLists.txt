@@ -1,0 +1,1 @@
+rackpool_add_test_program(database_test rackpool_support)
