@@ -22,9 +22,9 @@ class IndexDamageTest : public RackFixture {
                               .index_capacity = index_capacity,
                               .cache_mode = CacheMode::adversarial};
     layout_ = get_or_throw(plan_pool(options, 1, 1, tuning).and_then(Layout::parse));
-    ASSERT_THAT(create_pool_file(directory_ / "pool", layout_.geometry, layout_.get_initial_fill(),
-                                 make_initial_tokens(layout_)),
-                IsOk());
+    ASSERT_THAT(
+        create_pool_file(directory_ / "pool", layout_.geometry, make_initial_fills(layout_)),
+        IsOk());
     file_ = FileDescriptor(::open((directory_ / "pool").c_str(), O_RDWR | O_CLOEXEC));
   }
 

@@ -102,8 +102,7 @@ class HashSeedEvictionTest : public EvictionTest,
                               .cache_mode = CacheMode::adversarial};
     const Layout layout =
         get_or_throw(plan_pool(options, /*pool_id=*/1, GetParam()).and_then(Layout::parse));
-    ASSERT_THAT(create_pool_file(directory_ / "pool", layout.geometry, layout.get_initial_fill(),
-                                 make_initial_tokens(layout)),
+    ASSERT_THAT(create_pool_file(directory_ / "pool", layout.geometry, make_initial_fills(layout)),
                 IsOk());
     join_nodes();
   }

@@ -218,8 +218,7 @@ class UnpaddedPinTest : public PinTest {
     const Layout layout = get_or_throw(
         plan_pool(kOptions, get_system_runtime().get_random() | 1, 1, {.has_lock_names = false})
             .and_then(Layout::parse));
-    return create_pool_file(directory_ / "pool", layout.geometry, layout.get_initial_fill(),
-                            make_initial_tokens(layout));
+    return create_pool_file(directory_ / "pool", layout.geometry, make_initial_fills(layout));
   }
 };
 

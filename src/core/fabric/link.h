@@ -143,11 +143,12 @@ class Fabric {
   virtual void add_host_names(PoolStatus& /*status*/) const {}
 };
 
-// Creates a pool file with `geometry`, whose address space is zero apart from the two fills. The
-// file appears only once it is complete. For a native pool, `path` may be a DAX device, whose
-// segments keep their contents; it fails with `conflict` if that holds data.
+// Creates a pool file with `geometry`, whose address space is zero apart from `fills`, of which a
+// later one overrides an earlier one. The file appears only once it is complete. For a native pool,
+// `path` may be a DAX device, whose segments keep their contents; it fails with `conflict` if that
+// holds data.
 [[nodiscard]] Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
-                                      const WordFill& fill = {}, const WordFill& counter_fill = {});
+                                      std::span<const WordFill> fills = {});
 
 // Connects to the pool at `location` through the back end that serves it.
 [[nodiscard]] Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location);

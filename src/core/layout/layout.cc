@@ -226,6 +226,11 @@ Result<Layout> Layout::parse(const Geometry& geometry) {
   return layout;
 }
 
+std::vector<WordFill> Layout::list_initial_fills() const {
+  return {{index.offset, index.empty_word == 0 ? 0 : index.bucket_count * kLineBytes,
+           [buckets = index](PoolOffset slot) { return buckets.get_empty_word(slot); }}};
+}
+
 PoolOptions Layout::get_options() const {
   return {
       .pool_bytes = data_end - data_begin,

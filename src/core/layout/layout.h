@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "core/fabric/geometry.h"
 #include "rackpool/pool.h"
@@ -105,10 +106,7 @@ struct Layout {
 
   [[nodiscard]] PoolOptions get_options() const;
   // Returns the words of a new pool that are not zero.
-  [[nodiscard]] WordFill get_initial_fill() const {
-    return {index.offset, index.empty_word == 0 ? 0 : index.bucket_count * kLineBytes,
-            [buckets = index](PoolOffset slot) { return buckets.get_empty_word(slot); }};
-  }
+  [[nodiscard]] std::vector<WordFill> list_initial_fills() const;
   [[nodiscard]] std::uint64_t get_empty_word(PoolOffset slot) const {
     return index.get_empty_word(slot);
   }

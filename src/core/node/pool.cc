@@ -176,7 +176,7 @@ Status detail::Access::create_pool(const std::filesystem::path& path, const Pool
       PoolFileLayout(geometry).get_position(layout.index.get_end_offset());
   std::error_code error;
   const auto space = std::filesystem::space(path.parent_path() / ".", error);
-  if (layout.get_initial_fill().bytes != 0 && required_bytes > space.available &&
+  if (layout.index.empty_word != 0 && required_bytes > space.available &&
       !is_character_file(path, error)) {
     return make_error(
         ErrorCode::full,
@@ -185,7 +185,7 @@ Status detail::Access::create_pool(const std::filesystem::path& path, const Pool
                     " available; lower index_capacity, which is ",
                     layout.parameters.index_capacity));
   }
-  return create_pool_file(path, geometry, layout.get_initial_fill(), make_initial_tokens(layout));
+  return create_pool_file(path, geometry, make_initial_fills(layout));
 }
 
 Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options) {

@@ -11,8 +11,8 @@
 #include "core/membership/control_damage.h"
 #include "core/membership/lease_timing.h"
 #include "core/pool/index_repair.h"
+#include "core/pool/migration/migration.h"
 #include "core/pool/pool_counters.h"
-#include "core/pool/pool_migration.h"
 #include "core/pool/port_repair.h"
 #include "rackpool/pool.h"
 
@@ -25,11 +25,7 @@ Result<PoolFile> begin_restore(const std::filesystem::path& path) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate(path, " is a DAX device, which other hosts may be using"));
   }
-  if (const std::uint64_t version = PoolFile::read_format_version(path); is_older_format(version)) {
-    RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path, version));
-    RACKPOOL_TRY(file.mark_restoring());
-    RACKPOOL_TRY(convert_pool_file(file));
-  }
+  RACKPOOL_TRY(migration::migrate_released_pool(path, /*is_restoring=*/true));
   RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
   RACKPOOL_TRY(file.mark_restoring());
   return std::move(file);

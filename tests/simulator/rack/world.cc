@@ -51,9 +51,10 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
   });
 
   const Device& device = pool.get_device();
-  const WordFill fill = layout.get_initial_fill();
-  for (std::uint64_t position = 0; position < fill.bytes; position += kWordBytes)
-    device.get_word(fill.offset + position).store(fill.get_word(fill.offset + position));
+  for (const WordFill& fill : layout.list_initial_fills()) {
+    for (std::uint64_t position = 0; position < fill.bytes; position += kWordBytes)
+      device.get_word(fill.offset + position).store(fill.get_word(fill.offset + position));
+  }
   for (std::uint64_t bucket = 0; bucket < layout.locks.bucket_count; ++bucket) {
     device.get_word(get_last_word_of_line(layout.lock_grants + bucket * kLineBytes))
         .store(kValidCanary);

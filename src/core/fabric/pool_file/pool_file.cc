@@ -74,12 +74,13 @@ Status write_words(const Storage& storage, std::uint64_t begin, std::uint64_t si
   return {};
 }
 
-Status size_file(int descriptor, const PoolFileLayout& layout, const WordFill& fill) {
+Status size_file(int descriptor, const PoolFileLayout& layout, std::span<const WordFill> fills) {
   if (ftruncate(descriptor, static_cast<off_t>(layout.file_bytes)) != 0) {
     return make_system_error(
         concatenate("cannot size the pool file to ", layout.file_bytes, " bytes"));
   }
-  if (fill.bytes == 0) return {};
+  if (fills.empty() || fills.front().bytes == 0) return {};
+  const WordFill& fill = fills.front();
   // The words up to the end of the index come too, so that a node can join and read on a full file
   // system. Some kernels choose a page's size by the call that allocates it, so whole ones come
   // first.
@@ -132,14 +133,20 @@ Status write_headers(const Storage& storage, PoolHeader header) {
   return {};
 }
 
-// The header comes last, so that no other process opens a pool that is half formatted.
-Status format_storage(const Storage& storage, const Geometry& geometry,
-                      std::span<const WordFill> fills) {
+Status write_fills(const Storage& storage, const Geometry& geometry,
+                   std::span<const WordFill> fills) {
   for (const WordFill& fill : fills) {
     RACKPOOL_TRY(
         write_words(storage, PoolFileLayout(geometry).get_position(fill.offset), fill.bytes,
                     [&](std::uint64_t position) { return fill.get_word(fill.offset + position); }));
   }
+  return {};
+}
+
+// The header is last, so that no other process opens a pool that is half formatted.
+Status format_storage(const Storage& storage, const Geometry& geometry,
+                      std::span<const WordFill> fills) {
+  RACKPOOL_TRY(write_fills(storage, geometry, fills));
   return write_headers(storage, {.geometry = geometry});
 }
 
@@ -239,9 +246,8 @@ tl::unexpected<Error> make_restorable_error(const std::filesystem::path& path,
 }
 
 Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
-                        const WordFill& fill, const WordFill& counter_fill) {
+                        std::span<const WordFill> fills) {
   RACKPOOL_TRY(validate_geometry(geometry));
-  const std::array fills{fill, counter_fill};
   if (std::error_code error; geometry.is_native != 0 && is_character_file(path, error)) {
     const auto device = ProcessLocalDescriptor::open(path, O_RDWR);
     RACKPOOL_ASSIGN(storage, Storage::open(path, device.get()));
@@ -255,7 +261,7 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
   const std::filesystem::path temporary_path = is_named ? prepare_temporary_path(path) : "";
   if (is_named) file = ProcessLocalDescriptor::open(temporary_path, O_RDWR | O_CREAT | O_EXCL);
   if (!file) return make_system_error(concatenate("cannot create pool file ", path));
-  Status status = size_file(file.get(), PoolFileLayout(geometry), fill).and_then([&] {
+  Status status = size_file(file.get(), PoolFileLayout(geometry), fills).and_then([&] {
     return format_storage({file.get()}, geometry, fills);
   });
   if (status) {
@@ -266,6 +272,34 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
   file = {};
   if (is_named) unlink(temporary_path.c_str());
   return status;
+}
+
+Status overwrite_pool_file(const std::filesystem::path& path, int descriptor,
+                           const Geometry& geometry, std::span<const WordFill> fills,
+                           bool needs_restore) {
+  RACKPOOL_TRY(validate_geometry(geometry));
+  RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor));
+  const PoolFileLayout layout(geometry);
+  const auto zero_range = [&](std::uint64_t begin, std::uint64_t end) {
+    return write_words(storage, begin, end - begin, [](std::uint64_t) { return std::uint64_t{0}; });
+  };
+  RACKPOOL_TRY(zero_range(offsetof(PoolHeader, geometry), kMigrationClaimPosition));
+  RACKPOOL_TRY(
+      zero_range(kHeaderPageBytes, layout.get_position(geometry.get_segment_offset(SegmentId{0}))));
+  RACKPOOL_TRY(zero_range(layout.trailer, layout.trailer + kHeaderPageBytes));
+  RACKPOOL_TRY(write_fills(storage, geometry, fills));
+  PoolHeader header{.geometry = geometry};
+  header.checksum = compute_checksum(header);
+  const Bytes bytes = std::as_bytes(std::span(&header, 1));
+  constexpr std::size_t kPrefixBytes = offsetof(PoolHeader, geometry);
+  const auto synchronise = [&] { return storage.device || fdatasync(descriptor) == 0; };
+  if ((!needs_restore || storage.write_bytes(kBootIdOffset, to_bytes("restoring"))) &&
+      storage.write_bytes(layout.trailer, bytes) &&
+      storage.write_bytes(kPrefixBytes, bytes.subspan(kPrefixBytes)) && synchronise() &&
+      storage.write_bytes(0, bytes.first(kPrefixBytes)) && synchronise()) {
+    return {};
+  }
+  return make_system_error(concatenate("cannot write the header of pool file ", path));
 }
 
 PoolFile::PoolFile(std::filesystem::path path, ProcessLocalDescriptor descriptor,

@@ -38,6 +38,14 @@ struct PoolHeader {
 [[nodiscard]] tl::unexpected<Error> make_restorable_error(const std::filesystem::path& path,
                                                           std::string_view problem);
 
+// Formats the existing file or DAX device `descriptor` as `create_pool_file` does, but keeps the
+// bytes of the segments, the file's size and the migration's claim. The caller has locked and
+// allocated it. The format version is written last, after all else is durable, so an interrupted
+// call can be repeated. If `needs_restore`, only `restore_pool` accepts the result.
+[[nodiscard]] Status overwrite_pool_file(const std::filesystem::path& path, int descriptor,
+                                         const Geometry& geometry, std::span<const WordFill> fills,
+                                         bool needs_restore);
+
 // A new open file description of a validated pool file. Its locks are released when the descriptor
 // is closed and every mapping made from it is gone, and so at the latest when the process exits.
 // A child of `fork` inherits neither.
@@ -85,9 +93,6 @@ class PoolFile : public LockableFile {
   // `mark_synchronised` saw. It reads them only after a restart of the machine, a copy or a move.
   // After a write error, it compares the whole pool with its state at the last stop.
   [[nodiscard]] Status verify_checksum() const;
-  // Whether `verify_state` fails only because version 0.1.0 did not mark the file when its last
-  // node left. The machine may have lost power before it wrote the file, which may thus be torn.
-  [[nodiscard]] bool is_stopped_without_mark() const;
   // Whether the file has the synchronised mark and passes `verify_checksum`.
   [[nodiscard]] bool is_stopped_cleanly() const;
   // Writes the file to its file system. A failure is recorded as in `record_write_errors`.
@@ -102,7 +107,6 @@ class PoolFile : public LockableFile {
   [[nodiscard]] Status mark_synchronised_if_unused() const;
   // Locks the file exclusively. `open` refuses it from now until `mark_synchronised`.
   [[nodiscard]] Status mark_restoring() const;
-  [[nodiscard]] Status copy_mark_from(const PoolFile& source) const;
 
  private:
   // A new writer waits for it. `mark_synchronised_if_unused` holds it exclusively for a few writes.

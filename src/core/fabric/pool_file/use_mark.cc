@@ -253,23 +253,6 @@ Status PoolFile::verify_checksum() const {
       path_, "is torn: its index and control words do not match the checksum of its last stop");
 }
 
-bool PoolFile::is_stopped_without_mark() const {
-  const Result<UseMark> mark = read_mark(*this);
-  if (!mark || mark->checksum != UseMark::kNoChecksum || mark->boot_id == kRestoringMark.boot_id ||
-      verify_mark() || !verify_trailer() || !ProgressWitness::verify_progress(*this) ||
-      ProgressWitness::is_unchanged_since_persisted(*this)) {
-    return false;
-  }
-  const std::vector words = read_port_lines(*this).value_or(std::vector<std::uint64_t>{});
-  bool has_revoked_port = false;
-  for (std::size_t index = 0; index < words.size(); index += kWordsPerLine) {
-    const PortState state = PortWord::decode(words[index]).state;
-    if (state == PortState::attached) return false;
-    has_revoked_port |= state == PortState::revoked;
-  }
-  return has_revoked_port;
-}
-
 bool PoolFile::is_stopped_cleanly() const {
   if (device_) return false;
   const Result<UseMark> mark = read_mark(*this);
@@ -348,11 +331,6 @@ Status PoolFile::mark_restoring() const {
     RACKPOOL_TRY(synchronise());
   }
   return write_durable_mark(*this, kRestoringMark);
-}
-
-Status PoolFile::copy_mark_from(const PoolFile& source) const {
-  RACKPOOL_ASSIGN(mark, read_mark(source));
-  return write_durable_mark(*this, mark);
 }
 
 }  // namespace rackpool
