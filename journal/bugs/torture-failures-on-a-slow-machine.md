@@ -15,3 +15,8 @@ come from the checker was not examined, and the run wrote no history.
 
 **Change.** A wrong answer is worse than a refused put or a late fence, so the two changes to leases and cleaning since 4f5d77c are undone: a0584ac, which
 expired leases by their lag in epochs, and 4a0b3b7, which kept room for cleaning, with its tests. No run shows that either was the cause.
+
+**The violations came from the checker.** A run that aborts delivers its last calls with the final watermark. The register checker then forgot each key's
+writes but kept its observations, and `finish` judged those again, as reads that no write explains. Stopping one of 4 nodes for 22 s gave 707 to 782
+reports in three runs, and none with the fix. The guess that one of the two commits gave wrong answers was wrong, and both are restored.
+`RegisterTest.AcceptsAnAbsenceInASliceWithTheLastWatermark` fails without the fix. A failed run now keeps its history.

@@ -97,6 +97,12 @@ bool FaultTracker::is_timing() const {
          });
 }
 
+void FaultTracker::record_host_stall(Duration begin, Duration end) {
+  totals_.host_stall_fence_count += std::erase_if(
+      false_fence_times_, [&](Duration time) { return begin <= time && time <= end; });
+  totals_.false_fence_count = false_fence_times_.size();
+}
+
 void FaultTracker::update_intervals(TrackedNode& node, Duration time) {
   NodeHistory& history = node.history;
   history.faulty.set_active(node.is_stopped() || node.is_delayed, time);
@@ -110,7 +116,10 @@ void FaultTracker::record_revocation(TrackedNode& node, Incarnation incarnation,
   if (incarnation == node.history.revoked_incarnation) return;
   node.history.revoked_incarnation = incarnation;
   ++totals_.fence_count;
-  if (!node.history.faulty.has_overlap(time - lease_duration, time)) ++totals_.false_fence_count;
+  if (!node.history.faulty.has_overlap(time - lease_duration, time)) {
+    false_fence_times_.push_back(time);
+    ++totals_.false_fence_count;
+  }
   if (!node.injection_time) return;
   const Duration injection_time = *std::exchange(node.injection_time, std::nullopt);
   totals_.max_fence_time =

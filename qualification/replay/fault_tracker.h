@@ -42,6 +42,7 @@ class FaultTracker {
   struct Totals {
     std::uint64_t fence_count = 0;
     std::uint64_t false_fence_count = 0;
+    std::uint64_t host_stall_fence_count = 0;
     Duration max_fence_time{};
     Duration max_recovery_time{};
   };
@@ -50,6 +51,9 @@ class FaultTracker {
 
   void record_fault(std::uint32_t node_index, FaultKind kind, Duration delay, Duration time);
   void record_status(const PoolStatus& status, Duration time);
+  // The host of this virtual machine stopped a core within [begin, end], which explains the fences
+  // of that interval. It follows the `record_status` of `end`.
+  void record_host_stall(Duration begin, Duration end);
 
   // Whether a fence or a recovery is being timed, so that the status should be polled often.
   [[nodiscard]] bool is_timing() const;
@@ -93,6 +97,8 @@ class FaultTracker {
   IntervalSet rack_outages_;
   // The injection time of the earliest fault whose node is fenced and not yet recovered.
   std::optional<Duration> unrecovered_injection_time_;
+  // The times of the fences in `Totals::false_fence_count`.
+  std::vector<Duration> false_fence_times_;
   Totals totals_;
 };
 

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/errors.h"
+#include "qualification/load/steal_monitor.h"
 #include "qualification/replay/fault_tracker.h"
 #include "qualification/replay/private_rack.h"
 #include "qualification/replay/process_group.h"
@@ -139,11 +140,20 @@ class Coordinator {
     return {};
   }
 
+  void sample_steal_times(Duration renew_deadline, Duration time) {
+    if (time < next_steal_sample_time_) return;
+    next_steal_sample_time_ = time + StealMonitor::kSampleInterval;
+    if (!steal_monitor_) steal_monitor_.emplace(renew_deadline);
+    if (const auto stall = steal_monitor_->add_sample(time, read_steal_times()))
+      tracker_.record_host_stall(time - *stall, time);
+  }
+
   Status poll_pool() {
     RACKPOOL_TRY(processes_.check_processes());
     RACKPOOL_ASSIGN(status, inspector_.get_status());
     const Duration time = get_elapsed_time();
     tracker_.record_status(status, time);
+    sample_steal_times(status.options.renew_deadline, time);
     if (const bool is_faulty = tracker_.get_rack_faults().is_active();
         is_faulty != state_.is_fault_in_effect()) {
       state_.set_fault_in_effect(is_faulty);
@@ -269,6 +279,8 @@ class Coordinator {
   const SignalGuard& signal_guard_;
   ProcessGroup processes_;
   FaultTracker tracker_;
+  std::optional<StealMonitor> steal_monitor_;
+  Duration next_steal_sample_time_{};
   Observations observations_;
   // For each node, the first start of the workload that its current process was given.
   std::vector<std::size_t> first_start_indexes_;

@@ -130,8 +130,7 @@ Result<Report> check_histories(const std::vector<std::filesystem::path>& directo
                         concatenate("cannot align the clock of the history ", machine.directory,
                                     ": ", alignment.error().message));
     }
-    RACKPOOL_TRY(
-        merger.add_directory(machine.directory, *alignment, HistoryCursor::Retention::keep));
+    RACKPOOL_TRY(merger.add_directory(machine.directory, *alignment));
   }
 
   HistoryChecker checker;

@@ -14,6 +14,9 @@ namespace rackpool::torture {
 namespace {
 
 constexpr std::uint32_t kMinNodeCount = 4;
+// Without --history, a run keeps this much in memory for the case that it fails: about 10 minutes
+// of the default load.
+constexpr off_t kMaxRetainedHistoryBytes = off_t{2} << 30;
 
 Status validate_options(const RunOptions& options, bool is_whole_rack) {
   if (is_whole_rack && options.node_count < kMinNodeCount) {
@@ -68,10 +71,10 @@ PoolOptions make_pool_options(const RunOptions& options) {
   return pool;
 }
 
-Result<Report> run_on_pool(const RunOptions& options, HistoryCursor::Retention retention) {
+Result<Report> run_on_pool(const RunOptions& options, std::optional<off_t> retained_file_bytes) {
   RACKPOOL_ASSIGN(run, MachineRun::create(options, /*is_reference=*/true));
   HistoryMerger merger(HistoryMerger::Source::live);
-  RACKPOOL_TRY(merger.add_directory(options.history_directory, {}, retention));
+  RACKPOOL_TRY(merger.add_directory(options.history_directory, {}, retained_file_bytes));
   LiveChecker checker(std::move(merger));
   RACKPOOL_TRY(run->run_whole_rack(checker));
   run.reset();
@@ -80,8 +83,8 @@ Result<Report> run_on_pool(const RunOptions& options, HistoryCursor::Retention r
   return report;
 }
 
-Result<Report> run_in_directory(RunOptions options, HistoryCursor::Retention retention) {
-  if (options.location) return run_on_pool(options, retention);
+Result<Report> run_in_directory(RunOptions options, std::optional<off_t> retained_file_bytes) {
+  if (options.location) return run_on_pool(options, retained_file_bytes);
   const daemon::RackLayout rack{options.history_directory / "rack"};
   const daemon::Settings settings{.pool = make_pool_options(options),
                                   .transport = options.transport,
@@ -91,7 +94,7 @@ Result<Report> run_in_directory(RunOptions options, HistoryCursor::Retention ret
                              ? rack::start_pool_process(rack, settings, rack::StartMode::detached)
                              : rack::create_memory_pool(rack.directory, settings.pool);
   Result<Report> report =
-      started ? run_on_pool(options, retention) : tl::unexpected(started.error());
+      started ? run_on_pool(options, retained_file_bytes) : tl::unexpected(started.error());
   RACKPOOL_TRY(options.transport != daemon::Transport::file
                    ? rack::stop_rack(rack).map([](bool) {})
                    : rack::remove_memory_pool(rack.directory));
@@ -106,22 +109,19 @@ Result<Report> run_torture(const RunOptions& options) {
   handle_interruptions();
   if (!options.history_directory.empty()) {
     RACKPOOL_TRY(prepare_history_directory(options.history_directory));
-    return run_in_directory(options, HistoryCursor::Retention::keep);
+    return run_in_directory(options, std::nullopt);
   }
 
   std::string directory = "/dev/shm/rackpool-torture-XXXXXX";
   if (::mkdtemp(directory.data()) == nullptr) return make_system_error("create " + directory);
   RunOptions temporary_options = options;
   temporary_options.history_directory = directory;
-  Result<Report> report = run_in_directory(temporary_options, HistoryCursor::Retention::discard);
-  const bool keeps_logs = report && report->count_violations() != 0;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
-    if (entry.path().extension() == kHistoryExtension) std::filesystem::remove(entry, error);
-  }
-  if (keeps_logs) {
-    fmt::print(stderr, "The logs of the nodes are in {}\n", directory);
+  Result<Report> report =
+      run_in_directory(temporary_options, kMaxRetainedHistoryBytes / options.node_count);
+  if (report && report->count_violations() != 0) {
+    fmt::print(stderr, "The history and the logs of the nodes are in {}\n", directory);
   } else {
+    std::error_code error;
     std::filesystem::remove_all(directory, error);
   }
   return report;

@@ -36,6 +36,14 @@ class FaultTrackerTest : public testing::Test {
   const FaultTracker::Totals& totals_ = tracker_.get_totals();
 };
 
+TEST_F(FaultTrackerTest, HostStallExplainsOnlyTheFencesOfItsInterval) {
+  revoke_node(0, 5s);
+  revoke_node(1, 9s);
+  tracker_.record_host_stall(8s, 9100ms);
+  EXPECT_EQ(totals_.false_fence_count, 1);
+  EXPECT_EQ(totals_.host_stall_fence_count, 1);
+}
+
 TEST_F(FaultTrackerTest, TimesFenceAndRecoveryFromTheInjection) {
   inject_fault(0, FaultKind::pause, 10s);
   inject_fault(0, FaultKind::kill, 10500ms);

@@ -75,6 +75,29 @@ TEST_F(FenceTest, RejectsFenceOfHealthyNode) {
   expect_violation(Check::false_fence);
 }
 
+TEST_F(FenceTest, AcceptsFenceOfHealthyNodeOnlyDuringStallOfItsHost) {
+  add_samples();
+  add_record(RecordKind::joined, 1, 1, 2);
+  add_revocation(2, 5000);
+  add_record(RecordKind::host_stall, 3000, 4900, 0).subject = 4;
+  add_record(RecordKind::host_stall, 5001, 6000, 0).subject = 4;
+  add_record(RecordKind::host_stall, 4000, 5100, 0).subject = 2;
+  add_record(RecordKind::host_stall, 4000, 5100, 3).subject = 5;
+  expect_violation(Check::false_fence);
+  add_record(RecordKind::host_stall, 4000, 5100, 2).subject = 1;
+  expect_no_violation();
+  EXPECT_EQ(check_history().host_stall_fence_count, 1);
+}
+
+TEST_F(FenceTest, RequiresFenceOfPausedNodeUnlessAllNodesPause) {
+  add_samples();
+  add_fault(FaultKind::pause, 0, 1000, 4000);
+  add_record(RecordKind::attachment_check, 4100, 4101, 0);
+  expect_violation(Check::fence_deadline);
+  add_fault(FaultKind::whole_rack, 0, 1000, 4000);
+  expect_no_violation();
+}
+
 TEST_F(FenceTest, RejectsAnswerAfterRevocation) {
   add_fault(FaultKind::delay, 0, 1000, 2100);
   add_revocation(0, 2000);

@@ -14,7 +14,7 @@ class HistoryFileTest : public testing::Test {
  protected:
   HistoryFileTest() {
     writer_ = HistoryWriter::open(get_node_history_path(directory_, 3));
-    EXPECT_TRUE(merger_.add_directory(directory_, {}, HistoryCursor::Retention::discard));
+    EXPECT_TRUE(merger_.add_directory(directory_, {}, /*retained_file_bytes=*/0));
   }
 
   const TemporaryDirectory temporary_directory_{"/dev/shm"};

@@ -8,6 +8,13 @@
 namespace rackpool::torture {
 namespace {
 
+// A fence may precede its observation, but not the last sign of life.
+Timestamp get_earliest_fence_time(const IncarnationFacts& facts) {
+  const Timestamp last_seen = std::max(facts.revoked_after, facts.last_answer.start);
+  return last_seen == kMinTimestamp ? facts.attached_by
+                                    : std::min(last_seen, facts.get_fence_time());
+}
+
 class FenceChecker {
  public:
   FenceChecker(const Timeline& timeline, Duration lease_duration, Report& report)
@@ -36,7 +43,10 @@ class FenceChecker {
     const Timestamp fence_time = facts.get_fence_time();
     if (fence_time == kMaxTimestamp) return;
     const Fault* cause = find_recent_fault(facts, fence_time);
-    if (cause == nullptr) {
+    if (cause == nullptr &&
+        timeline_.has_host_stall(facts.node, get_earliest_fence_time(facts), fence_time)) {
+      ++report_.host_stall_fence_count;
+    } else if (cause == nullptr) {
       report_.add_violation(Check::false_fence,
                             fmt::format("{} was fenced at {} with no fault in the preceding lease",
                                         name, format_timestamp(fence_time)));
@@ -50,16 +60,26 @@ class FenceChecker {
   }
 
  private:
-  // An outage lasts until a node has attached again.
+  // An outage lasts until a node has attached again, or has resumed with its lease.
   [[nodiscard]] Timestamp find_outage_end(const Fault& outage) const {
     Timestamp first_join = kMaxTimestamp;
     for (const auto& [incarnation, facts] : timeline_.get_incarnations()) {
       if (facts.attached_by > outage.injection_end) {
         first_join = std::min(first_join, facts.attached_by);
+      } else if (facts.last_answer.start > outage.heal_end) {
+        first_join = std::min(first_join, outage.heal_end);
       }
     }
     if (outage.heal_start == kMaxTimestamp) return outage.injection_end;
     return std::clamp(first_join, outage.heal_start, outage.heal_end + lease_ns_);
+  }
+
+  // Whether all nodes were being failed at `time`. A pause of all nodes counts against no lease.
+  [[nodiscard]] bool is_in_outage(Timestamp time) const {
+    return std::ranges::any_of(timeline_.get_faults(), [&](const Fault& fault) {
+      return fault.kind == FaultKind::whole_rack && fault.injection_start <= time &&
+             time <= fault.injection_end;
+    });
   }
 
   [[nodiscard]] bool is_fatal(const Fault& fault) const {
@@ -68,6 +88,8 @@ class FenceChecker {
       case FaultKind::cut:
         return true;
       case FaultKind::pause:
+        if (is_in_outage(fault.injection_start)) return false;
+        [[fallthrough]];
       case FaultKind::stall:
       case FaultKind::stuck_reader:
       case FaultKind::external_outage:
@@ -96,10 +118,7 @@ class FenceChecker {
   // Returns the latest fault that was in effect during the lease before the fence.
   [[nodiscard]] const Fault* find_recent_fault(const IncarnationFacts& facts,
                                                Timestamp fence_time) {
-    // The fence may have preceded its observation, but not the last sign of life.
-    const Timestamp last_seen = std::max(facts.revoked_after, facts.last_answer.start);
-    const Timestamp earliest =
-        last_seen == kMinTimestamp ? facts.attached_by : std::min(last_seen, fence_time);
+    const Timestamp earliest = get_earliest_fence_time(facts);
     const Fault* latest = nullptr;
     for (const Fault* fault : faults_by_node_[facts.node]) {
       // A fault has no end if the process that injected it was killed.

@@ -439,7 +439,9 @@ void RegisterChecker::forget_superseded(Timestamp watermark, const Timeline& tim
     }
     return is_forgotten;
   });
-  std::erase_if(observations_, [&](const Record& call) { return call.end < retention_start_; });
+  std::erase_if(observations_, [&](const Record& call) {
+    return watermark == kMaxTimestamp || call.end < retention_start_;
+  });
 }
 
 // Lists the writes nearest to an interval.

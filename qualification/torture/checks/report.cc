@@ -88,6 +88,10 @@ std::string format_summary(const Report& report) {
       report.refused_count, report.interrupted_write_count, get_total_fault_count(report),
       faults.empty() ? "" : ": ", fmt::join(faults, ", "), report.fence_count,
       to_milliseconds(report.max_fence_time), to_milliseconds(report.max_recovery_time));
+  if (report.host_stall_fence_count != 0) {
+    text += fmt::format("Steal    {} healthy nodes were fenced while the host had stopped a core\n",
+                        report.host_stall_fence_count);
+  }
   if (report.max_clock_uncertainty != Duration::zero()) {
     text += fmt::format("Clocks   aligned to within {:.1f} ms\n",
                         to_milliseconds(report.max_clock_uncertainty));
@@ -167,6 +171,7 @@ std::string format_json(const Report& report) {
       {"interrupted_write_count", report.interrupted_write_count},
       {"fault_count", get_total_fault_count(report)},
       {"fence_count", report.fence_count},
+      {"host_stall_fence_count", report.host_stall_fence_count},
       {"max_fence_ms", to_milliseconds(report.max_fence_time)},
       {"max_recovery_ms", to_milliseconds(report.max_recovery_time)},
       {"max_clock_uncertainty_ms", to_milliseconds(report.max_clock_uncertainty)}};

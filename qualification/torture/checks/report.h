@@ -70,6 +70,8 @@ struct Report {
   std::uint64_t refused_count = 0;
   std::uint64_t interrupted_write_count = 0;
   std::uint64_t fence_count = 0;
+  // Healthy nodes that were fenced while the host of their virtual machine had stopped a core.
+  std::uint64_t host_stall_fence_count = 0;
   Duration max_fence_time{};
   Duration max_recovery_time{};
   Duration max_clock_uncertainty{};

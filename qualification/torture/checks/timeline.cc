@@ -34,6 +34,9 @@ void Timeline::add_record(const Record& record) {
     case RecordKind::pool_sample:
       if (record.variant != 0) pool_samples_.push_back(record);
       break;
+    case RecordKind::host_stall:
+      host_stalls_.push_back(record);
+      break;
     default:
       if (record.kind <= RecordKind::attachment_check) add_call(record);
   }
@@ -44,6 +47,13 @@ void Timeline::add_fault(const Fault& fault) { faults_.push_back(fault); }
 Timestamp Timeline::get_revocation_time(Incarnation incarnation) const {
   const auto found = incarnations_.find(incarnation);
   return found == incarnations_.end() ? kMaxTimestamp : found->second.revoked_by;
+}
+
+bool Timeline::has_host_stall(std::uint16_t node, Timestamp start, Timestamp end) const {
+  return std::ranges::any_of(host_stalls_, [&](const Record& stall) {
+    return node >= stall.node && node < stall.node + stall.subject && stall.start <= end &&
+           stall.end >= start;
+  });
 }
 
 bool Timeline::is_takeover_possible(const Record& load, const Record& successor) const {

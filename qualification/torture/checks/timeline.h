@@ -63,6 +63,8 @@ class Timeline {
   [[nodiscard]] const auto& get_incarnations() const { return incarnations_; }
   [[nodiscard]] const std::vector<Fault>& get_faults() const { return faults_; }
   [[nodiscard]] const std::vector<Record>& get_pool_samples() const { return pool_samples_; }
+  // Whether the host of `node`'s machine stopped one of its cores within [start, end].
+  [[nodiscard]] bool has_host_stall(std::uint16_t node, Timestamp start, Timestamp end) const;
 
  private:
   void add_call(const Record& record);
@@ -77,6 +79,7 @@ class Timeline {
   std::unordered_map<std::uint64_t, std::size_t> fault_index_by_id_;
   // Of the reference machine, in time order.
   std::vector<Record> pool_samples_;
+  std::vector<Record> host_stalls_;
 };
 
 }  // namespace rackpool::torture

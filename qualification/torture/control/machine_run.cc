@@ -79,7 +79,8 @@ MachineRun::MachineRun(RunOptions options, Inspector inspector, const PoolStatus
       inspector_(std::move(inspector)),
       history_(std::move(history)),
       supervisor_(std::move(supervisor)),
-      observer_(get_checked(options_.location), history_, is_reference, status),
+      observer_(get_checked(options_.location), {options_.first_node, options_.node_count},
+                history_, is_reference, status),
       injector_(supervisor_, inspector_, history_) {}
 
 Status MachineRun::run_whole_rack(const LiveChecker& checker) {

@@ -9,11 +9,13 @@ namespace rackpool::torture {
 
 using namespace std::chrono_literals;
 
-Observer::Observer(PoolLocation location, const HistoryWriter& history, bool is_reference,
-                   PoolStatus first_status)
+Observer::Observer(PoolLocation location, NodeRange nodes, const HistoryWriter& history,
+                   bool is_reference, PoolStatus first_status)
     : location_(std::move(location)),
+      nodes_(nodes),
       history_(history),
       is_reference_(is_reference),
+      steal_monitor_(first_status.options.renew_deadline),
       status_(std::make_shared<const PoolStatus>(std::move(first_status))),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -33,6 +35,7 @@ void Observer::run(const std::stop_token& stop) {
   for (bool is_last = false; !is_last;) {
     std::this_thread::sleep_for(random.draw_between(interval / 2, interval * 3 / 2));
     is_last = stop.stop_requested();
+    sample_steal_times();
     if (!inspector) inspector = Inspector::open(location_);
     if (!inspector) continue;
     const Status status = is_reference_ ? sample_status(*inspector) : sample_epoch(*inspector);
@@ -62,6 +65,19 @@ Status Observer::sample_status(Inspector& inspector) {
   const std::scoped_lock lock(mutex_);
   status_ = std::move(shared_status);
   return {};
+}
+
+void Observer::sample_steal_times() {
+  const Timestamp now = get_timestamp();
+  if (now < next_steal_sample_time_) return;
+  next_steal_sample_time_ = now + StealMonitor::kSampleInterval.count();
+  if (const auto stall = steal_monitor_.add_sample(Duration(now), read_steal_times())) {
+    history_.append({.start = now - stall->count(),
+                     .end = now,
+                     .subject = nodes_.count,
+                     .node = static_cast<std::uint16_t>(nodes_.first),
+                     .kind = RecordKind::host_stall});
+  }
 }
 
 void Observer::record_revocations(const PoolStatus& status, const Record& sample) {

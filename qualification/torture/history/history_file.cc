@@ -16,9 +16,9 @@ constexpr off_t kDiscardUnitBytes = 64 << 10;
 bool is_valid(const Record& record) {
   const bool is_fault =
       record.kind == RecordKind::fault_began || record.kind == RecordKind::fault_ended;
-  return record.end > 0 && record.start <= record.end &&
-         record.kind <= RecordKind::unrecorded_corrupt_read && record.outcome <= Outcome::aborted &&
-         record.node < kMaxNodeCount && (!is_fault || record.variant < kInjectedFaultKindCount);
+  return record.end > 0 && record.start <= record.end && record.kind <= RecordKind::host_stall &&
+         record.outcome <= Outcome::aborted && record.node < kMaxNodeCount &&
+         (!is_fault || record.variant < kInjectedFaultKindCount);
 }
 
 }  // namespace
@@ -55,20 +55,22 @@ void HistoryWriter::append_event(Record record) const {
   append(record);
 }
 
-Result<HistoryCursor> HistoryCursor::open(const std::filesystem::path& path, Retention retention) {
+Result<HistoryCursor> HistoryCursor::open(const std::filesystem::path& path,
+                                          std::optional<off_t> retained_bytes) {
   HistoryCursor cursor;
-  const int access = retention == Retention::discard ? O_RDWR : O_RDONLY;
+  const int access = retained_bytes ? O_RDWR : O_RDONLY;
   cursor.file_ = FileDescriptor(::open(path.c_str(), access | O_CLOEXEC));
   if (!cursor.file_) return make_system_error("open " + path.string());
   cursor.path_ = path;
-  cursor.retention_ = retention;
+  cursor.retained_bytes_ = retained_bytes;
   return cursor;
 }
 
 Result<const Record*> HistoryCursor::peek_record() {
   if (index_ == buffer_.size()) {
-    const off_t discardable_bytes = offset_ / kDiscardUnitBytes * kDiscardUnitBytes;
-    if (retention_ == Retention::discard && discardable_bytes > discarded_bytes_) {
+    const off_t discardable_bytes =
+        (offset_ - retained_bytes_.value_or(offset_)) / kDiscardUnitBytes * kDiscardUnitBytes;
+    if (discardable_bytes > discarded_bytes_) {
       if (::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, discarded_bytes_,
                       discardable_bytes - discarded_bytes_) != 0) {
         return make_system_error("punch a hole in " + path_.string());
@@ -93,7 +95,7 @@ Result<const Record*> HistoryCursor::peek_record() {
 }
 
 Result<std::vector<Record>> read_history_file(const std::filesystem::path& path) {
-  RACKPOOL_ASSIGN(cursor, HistoryCursor::open(path, HistoryCursor::Retention::keep));
+  RACKPOOL_ASSIGN(cursor, HistoryCursor::open(path));
   for (std::vector<Record> records;; cursor.skip_record()) {
     RACKPOOL_ASSIGN(record, cursor.peek_record());
     if (record == nullptr) return records;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -37,13 +38,10 @@ class HistoryWriter {
 // Reads a history file in order, possibly while it grows.
 class HistoryCursor {
  public:
-  enum class Retention {
-    keep,
-    // Frees the storage of the records that have been read.
-    discard,
-  };
+  // With `retained_bytes`, it frees the storage of the records that it read before the last
+  // `retained_bytes` of them.
   [[nodiscard]] static Result<HistoryCursor> open(const std::filesystem::path& path,
-                                                  Retention retention);
+                                                  std::optional<off_t> retained_bytes = {});
 
   // Returns the next record, or nullptr at the current end of the file.
   [[nodiscard]] Result<const Record*> peek_record();
@@ -54,7 +52,7 @@ class HistoryCursor {
 
   std::filesystem::path path_;
   FileDescriptor file_;
-  Retention retention_ = Retention::keep;
+  std::optional<off_t> retained_bytes_;
   std::vector<Record> buffer_;
   std::size_t index_ = 0;
   off_t offset_ = 0;

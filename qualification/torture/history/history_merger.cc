@@ -5,12 +5,13 @@
 namespace rackpool::torture {
 
 Status HistoryMerger::add_directory(const std::filesystem::path& directory,
-                                    ClockAlignment alignment, HistoryCursor::Retention retention) {
+                                    ClockAlignment alignment,
+                                    std::optional<off_t> retained_file_bytes) {
   const auto shared_alignment = std::make_shared<const ClockAlignment>(std::move(alignment));
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
     if (entry.path().extension() != kHistoryExtension) continue;
-    RACKPOOL_ASSIGN(cursor, HistoryCursor::open(entry.path(), retention));
+    RACKPOOL_ASSIGN(cursor, HistoryCursor::open(entry.path(), retained_file_bytes));
     files_.push_back({std::move(cursor), shared_alignment, {}});
   }
   if (error) {

@@ -34,7 +34,8 @@ class HistoryMerger {
 
   // Adds every history file in `directory`.
   [[nodiscard]] Status add_directory(const std::filesystem::path& directory,
-                                     ClockAlignment alignment, HistoryCursor::Retention retention);
+                                     ClockAlignment alignment,
+                                     std::optional<off_t> retained_file_bytes = {});
 
   // Returns the records that were written up to `limit`, which for live files must be in the past.
   // A limit of kMaxTimestamp declares the files complete.

@@ -34,9 +34,9 @@ constexpr std::array kKindNames{"read",
                                 "wild_store",
                                 "checksum_mismatch",
                                 "unrecorded_write",
-                                "unrecorded_corrupt_read"};
-static_assert(kKindNames.size() ==
-              static_cast<std::size_t>(RecordKind::unrecorded_corrupt_read) + 1);
+                                "unrecorded_corrupt_read",
+                                "host_stall"};
+static_assert(kKindNames.size() == static_cast<std::size_t>(RecordKind::host_stall) + 1);
 
 constexpr std::array kOutcomeNames{
     "ok",          "not_found",    "conflict",          "corrupt",       "fenced",

@@ -79,6 +79,9 @@ enum class RecordKind : std::uint8_t {
   // node's wild stores, and its outcome says only whether it had ended.
   unrecorded_write,
   unrecorded_corrupt_read,
+  // The host of a virtual machine stopped a core; see StealMonitor. The machine runs `subject`
+  // nodes, from `node` on.
+  host_stall,
 };
 
 enum class Outcome : std::uint8_t {
