@@ -24,4 +24,5 @@ the node on `file`, and only 3 of 34 calls time out.
 a section of 0.5 s. A node now counts epochs only until its history has a deadline. That script still fails, by the code because its nodes have just
 joined. With the restart of its node 2 s earlier, 3 of 5 readers were fenced, against 4 of 5 before. The README lists this. No test of the project covers the change.
 
-**Undone.** This fix is not in the source, and the bug is open: see [torture-failures-on-a-slow-machine.md](torture-failures-on-a-slow-machine.md).
+**Undone, and restored.** 1745819 removed the fix because of [violations](torture-failures-on-a-slow-machine.md) that came from the checker. It is back in
+its first form, since no program of 0.2.0 can join a pool of format 4.

@@ -21,8 +21,7 @@ TEST_F(ShortLivedNodeTest, APausedNodeIsFenced) {
   ASSERT_EQ(::waitid(P_ALL, 0, &child_status, WSTOPPED), 0);
   for (NodeStatus status = get_status().nodes[1]; !status.is_revoked;
        status = get_status().nodes[1]) {
-    if (status.lag_epochs >= 6 * kDeadlineEpochs)
-      GTEST_SKIP() << "expected failure: a node's epoch history starts at its join";
+    ASSERT_LT(status.lag_epochs, 6 * kDeadlineEpochs);
     const Node node = join_node(0);
     const std::uint64_t end_epoch = get_status().epoch + kEpochsPerNode;
     ASSERT_TRUE(wait_until([&] { return get_status().epoch >= end_epoch; }));

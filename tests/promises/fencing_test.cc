@@ -170,6 +170,16 @@ TEST_P(FencingTest, StallOfWholeMachineShorterThanLeaseFencesNoNode) {
   for (std::uint32_t i = 0; i < kNodeCount; ++i) EXPECT_FALSE(is_revoked(get_node(i)));
 }
 
+TEST_P(FencingTest, StallOfWholeMachineLongerThanLeaseFencesNoNode) {
+  constexpr std::uint32_t kNodeCount = 4;
+  start_rack(kNodeCount, {.renew_deadline = 1s, .lease_duration = 2s});
+  for (std::uint32_t i = 0; i < kNodeCount; ++i) get_node(i).pause_process();
+  std::this_thread::sleep_for(2500ms);
+  for (std::uint32_t i = 0; i < kNodeCount; ++i) get_node(i).resume_process();
+  std::this_thread::sleep_for(1200ms);
+  for (std::uint32_t i = 0; i < kNodeCount; ++i) EXPECT_FALSE(is_revoked(get_node(i)));
+}
+
 TEST_P(FencingTest, OnlyNodeFencesItself) {
   start_rack(1);
   prepare_victim(get_node(0));

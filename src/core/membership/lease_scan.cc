@@ -77,6 +77,26 @@ Duration EpochHistory::compute_age(const Observation& observation) const {
          std::min(stall_duration_ - observation.stall_duration, max_step_);
 }
 
+bool has_attached_peer(Port& port) {
+  constexpr std::uint32_t kBatchPortCount = 64;
+  const auto port_count = static_cast<std::uint32_t>(port.get_geometry().port_count);
+  for (std::uint32_t first_id = 0; first_id < port_count; first_id += kBatchPortCount) {
+    std::array<WordOperation, kBatchPortCount> operations;
+    const auto loads =
+        std::span(operations).first(std::min(kBatchPortCount, port_count - first_id));
+    for (std::uint32_t index = 0; index < loads.size(); ++index)
+      loads[index] = {.offset = Geometry::get_port_offset(NodeId{first_id + index})};
+    port.execute(loads);
+    if (std::ranges::any_of(loads, [&](const WordOperation& load) {
+          const PortWord word = PortWord::decode(load.result);
+          return word.state == PortState::attached && word.incarnation != port.get_incarnation();
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Most nodes never scan, and reserved memory costs nothing until it is used.
 LeaseScanner::LeaseScanner(Port& port, const Layout& layout) : port_(port), layout_(layout) {
   operations_.reserve(kLoadsPerPort * layout.geometry.port_count + kReplicaCount);

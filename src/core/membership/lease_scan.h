@@ -90,6 +90,9 @@ struct DeadlineEpochs {
   Epoch lease{};
 };
 
+// Whether the port of another node is attached. It does not allocate.
+[[nodiscard]] bool has_attached_peer(Port& port);
+
 class LeaseScanner {
  public:
   LeaseScanner(Port& port, const Layout& layout);

@@ -62,6 +62,11 @@ bool LeaseTiming::renews_on_each_tick(double jitter) const {
          jitter * static_cast<double>(parameters.node_count) < kStandbyTickerCount;
 }
 
+Epoch LeaseTiming::compute_deadline_epoch(Epoch epoch, Duration max_age) const {
+  const std::uint64_t tick_count = (max_age + max_counted_gap) / parameters.tick_interval + 2;
+  return Epoch{to_integer(epoch) - std::min(to_integer(epoch), tick_count)};
+}
+
 Duration LeaseTiming::compute_takeover_delay(Duration iteration_duration, double jitter) const {
   // The ticker makes about twice the round trips of another node, so three periods without a tick
   // suggest a failure. A takeover delays fences, hence the limit. One late tick is normal.

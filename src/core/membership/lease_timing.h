@@ -4,6 +4,7 @@
 
 #include "core/base/runtime.h"
 #include "core/layout/layout.h"
+#include "core/layout/node_record.h"
 
 namespace rackpool {
 
@@ -20,6 +21,10 @@ struct LeaseTiming {
   [[nodiscard]] std::uint64_t get_max_epoch_skew() const {
     return 1 + (defers_renewal ? parameters.renew_deadline / 2 / parameters.tick_interval : 0);
   }
+  // The epochs before the result ended more than `max_age` before `epoch` began, because the agent
+  // iterations that start epochs are at least `tick_interval` apart. It needs no EpochHistory, and
+  // has a margin so that a node with a complete history finds an expiry first.
+  [[nodiscard]] Epoch compute_deadline_epoch(Epoch epoch, Duration max_age) const;
   // How long the epoch must stand still before this node ticks. `iteration_duration` is what the
   // round trips of its own last renewal took, and `jitter` is in [0, 1].
   [[nodiscard]] Duration compute_takeover_delay(Duration iteration_duration, double jitter) const;

@@ -233,7 +233,9 @@ const char* Membership::find_detachment_reason(const Observation& observation,
                                                TimePoint now) const {
   if (!observation.is_attached) return "its port was revoked or its link was lost";
   if (RACKPOOL_MUTANT(skip_self_detachment)) now = renewal_time_;
-  if (now - renewal_time_ >= layout_.parameters.lease_duration ||
+  // A peer that ran meanwhile has revoked this port, and a stall of all nodes counts against no
+  // lease. Only a node without peers must therefore enforce its own.
+  if ((now - renewal_time_ >= layout_.parameters.lease_duration && !has_attached_peer(port_)) ||
       count_lag(quiescent_epoch_, observation.epoch) + 1 >= kMaxLagEpochs) {
     RACKPOOL_EVENT(self_detached);
     return "it did not renew its lease for lease_duration";
@@ -332,8 +334,13 @@ void Membership::update_safe_epoch(const ReplicaValues& replicas, const LeaseSca
 }
 
 void Membership::scan_leases(Epoch epoch, const ReplicaValues& safe_epochs) {
-  std::optional<LeaseScan> scan =
-      scanner_.scan(epoch, {history_.get_deadline_epoch(), lease_history_.get_deadline_epoch()});
+  // The histories start at the join, so a node that has just joined can only count epochs.
+  const DeadlineEpochs deadlines{
+      std::max(history_.get_deadline_epoch(),
+               timing_.compute_deadline_epoch(epoch, timing_.max_heartbeat_age)),
+      std::max(lease_history_.get_deadline_epoch(),
+               timing_.compute_deadline_epoch(epoch, timing_.max_lease_age))};
+  std::optional<LeaseScan> scan = scanner_.scan(epoch, deadlines);
   if (!scan) return;
   update_safe_epoch(safe_epochs, *scan);
   // No block is reused until that node renews or is fenced, so a dead one gets no more time.

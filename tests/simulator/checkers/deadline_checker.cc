@@ -62,7 +62,10 @@ bool DeadlineChecker::check_fenced(Incarnation incarnation, Duration failure_tim
 
 void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_time) {
   const NodeHealth& node = nodes_[to_integer(get_node_id(incarnation))];
-  if (!is_enabled_ || !node.is_healthy_since(resume_time) ||
+  const bool has_peer = std::ranges::any_of(nodes_, [&](const NodeHealth& peer) {
+    return &peer != &node && (peer.is_attached || peer.detach_time >= resume_time);
+  });
+  if (!is_enabled_ || has_peer || !node.is_healthy_since(resume_time) ||
       node.last_clock_fault_end >= node.attach_time) {
     return;
   }
@@ -106,6 +109,7 @@ void DeadlineChecker::handle_port_change(Incarnation incarnation, PortState stat
     return;
   }
   if (node.incarnation != incarnation || !std::exchange(node.is_attached, false)) return;
+  node.detach_time = scheduler_.get_time();
   if (!is_enabled_) return;
   RACKPOOL_COUNT_CASE("deadlines.justified_fence");
   if (is_fence_justified(node, actor)) return;

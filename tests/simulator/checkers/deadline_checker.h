@@ -29,7 +29,7 @@ class DeadlineChecker final : public PoolObserver {
   // node has failed since, so that the recovery must be complete too.
   bool check_fenced(Incarnation incarnation, Duration failure_time);
   // Called shortly after `incarnation` resumed from a pause of more than `lease_duration` that
-  // ended at `resume_time`.
+  // ended at `resume_time`. Beside other attached nodes, `check_fenced` applies instead.
   void check_detached(Incarnation incarnation, Duration resume_time);
   // Called when an object that `incarnation` linked at `link_time` leaves its fault box.
   void check_sealed(Incarnation incarnation, Duration link_time);
@@ -47,6 +47,7 @@ class DeadlineChecker final : public PoolObserver {
     Incarnation incarnation = Incarnation::none;
     bool is_attached = false;
     Duration attach_time{};
+    Duration detach_time = Duration::min();
     // When the latest attempt to join began, and when the one that created `incarnation` did.
     Duration last_join_start{};
     Duration lease_start{};
