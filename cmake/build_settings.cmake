@@ -30,6 +30,14 @@ if(RACKPOOL_SANITIZER)
   add_link_options(-fsanitize=${RACKPOOL_SANITIZER})
 endif()
 
+# CCACHE_BASEDIR makes paths relative, so that all checkouts share one cache. For the same reason,
+# no compile definition should contain an absolute path.
+find_program(RACKPOOL_CCACHE ccache)
+if(PROJECT_IS_TOP_LEVEL AND RACKPOOL_CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1
+                                  ${RACKPOOL_CCACHE})
+endif()
+
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
@@ -52,6 +60,7 @@ function(rackpool_add_test_program name)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name} PRIVATE _GLIBCXX_ASSERTIONS)
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  target_link_options(${name} PRIVATE -fuse-ld=mold)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        PROPERTIES TIMEOUT 600 LABELS ${name})
 endfunction()
