@@ -36,8 +36,10 @@ enum class ThreadPriority {
   // ask for that.
   recovery,
   lease,
-  // The thread of a native pool process, for which every lease thread waits.
+  // The thread of an executor, for which every lease thread waits.
   mailbox_server,
+  // Must also run while the executor's thread polls on the same core.
+  kill_timer,
 };
 
 // Thread-safe.

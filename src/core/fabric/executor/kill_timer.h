@@ -1,0 +1,37 @@
+// Ends a paused executor, so that a successor can take its locks. No other process may replace an
+// executor that still exists, because that one would resume its stores.
+//
+// A thread that never accesses the pool renews a kernel timer whose expiry sends SIGKILL. That also
+// ends a stopped or frozen process. An executor that waits for a disk is not killed, since its
+// successor would wait as long. Linux drops the signal for the init process of a pid namespace.
+#pragma once
+
+#include <ctime>
+#include <memory>
+
+#include "core/base/worker.h"
+#include "rackpool/result.h"
+
+namespace rackpool {
+
+class KillTimer {
+ public:
+  static constexpr Duration kTimeout = std::chrono::milliseconds(250);
+
+  // Kills the calling process once it, or one of its threads, has been paused for kTimeout. Throws
+  // if it cannot start its thread.
+  [[nodiscard]] static Result<std::unique_ptr<KillTimer>> start();
+  KillTimer(const KillTimer&) = delete;
+  KillTimer& operator=(const KillTimer&) = delete;
+  ~KillTimer();
+
+ private:
+  explicit KillTimer(timer_t timer) : timer_(timer) {}
+
+  void renew_timer() const;
+
+  timer_t timer_;
+  Worker renewer_{get_system_runtime()};
+};
+
+}  // namespace rackpool
