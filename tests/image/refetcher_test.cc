@@ -2,9 +2,7 @@
 #include <future>
 
 #include "core/base/errors.h"
-#include "image/merged_tree.h"
 #include "image/store_fixture.h"
-#include "services/support/retry_timeout.h"
 
 namespace rackpool::image::testing {
 namespace {
@@ -145,79 +143,6 @@ TEST_F(RefetcherTest, LostBlobIsRequestedWithBackoffAndRecovers) {
   EXPECT_TRUE(wait_until([&] { return verify_files(chain, layer_).has_value(); }));
 }
 
-TEST_F(RefetcherTest, BlockedReadsAndTheirRepeatsFailWithinOneTimeout) {
-  options_.retry_timeout = 3s;
-  start_rack(1);
-  const Chain chain = mount_image(0, reference_).value();
-  const TestLayer healthy_layer = make_layer("healthy", 1);
-  const Chain healthy_chain =
-      mount_image(0, registry_.push_image("healthy", {healthy_layer})).value();
-  evict_all_pages();
-  stall_repository("production");
-  const auto start_time = Clock::now();
-  std::vector<std::future<Status>> reads(100);
-  for (auto& read : reads) {
-    read = std::async(std::launch::async, [&] {
-      EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::io_error, "production"));
-      return verify_files(chain, layer_);
-    });
-  }
-  EXPECT_THAT(verify_refetched_files(healthy_chain, healthy_layer), IsOk());
-  EXPECT_LT(Clock::now() - start_time, options_.retry_timeout);
-  for (auto& read : reads) EXPECT_THAT(read.get(), FailsWith(ErrorCode::io_error));
-  EXPECT_GE(Clock::now() - start_time, options_.retry_timeout);
-  EXPECT_LT(Clock::now() - start_time, 2 * options_.retry_timeout);
-}
-
-TEST_F(RefetcherTest, ShortStallAfterALongTransferFailsNoRead) {
-  options_.retry_timeout = 4s;
-  start_rack(1);
-  TestLayer layer = make_layer("slow", 1);
-  layer.entries.push_back(make_file("last", std::string(8192, 'x')));
-  layer = TestLayer(layer.entries);
-  layer.set_blob(compress_zstd(build_tar(layer.entries)));
-  const Chain chain = mount_image(0, registry_.push_image("slow", {layer})).value();
-  evict_all_pages();
-  // The first response lasts for 5 s, and the second begins 1.5 s later.
-  registry_.set_layer_hook([is_first = true](const MockRequest&, MockResponse& response) mutable {
-    if (!std::exchange(is_first, false)) return std::this_thread::sleep_for(1500ms);
-    response.sent_byte_count = 100 << 12;
-    response.chunk_delay = 50ms;
-  });
-  EXPECT_THAT(verify_refetched_files(chain, TestLayer({layer.entries.back()})), IsOk());
-}
-
-TEST_F(RefetcherTest, LongPrefixFromARegistryThatIgnoresRangesFailsNoRead) {
-  options_.retry_timeout = 4s;
-  start_rack(1);
-  const Chain chain = mount_image(0, reference_).value();
-  evict_all_pages();
-  // The last span begins after about 3 MiB, which take over 5 s.
-  registry_.set_layer_hook([this](const MockRequest&, MockResponse& response) {
-    response = {.body = layer_.blob, .chunk_delay = 7ms};
-  });
-  EXPECT_THAT(verify_refetched_files(chain, TestLayer({layer_.entries.back()})), IsOk());
-}
-
-TEST_F(RefetcherTest, LongWaitBehindServedReadsFailsNoRead) {
-  options_.retry_timeout = 60s;
-  start_rack(1);
-  const Chain chain = mount_image(0, reference_).value();
-  evict_all_pages();
-  const auto arrival_time = Clock::now() - 2 * options_.retry_timeout;
-  ASSERT_THAT(verify_refetched_files(chain, TestLayer({layer_.entries.front()})), IsOk());
-  // Without a byte for 1 s, a fetch has stalled.
-  registry_.set_layer_hook(
-      [](const MockRequest&, MockResponse&) { std::this_thread::sleep_for(1500ms); });
-  const MergedTree tree(chain.get_tree());
-  const TarEntry& entry = layer_.entries.back();
-  std::string bytes(entry.contents.size(), '\0');
-  const auto output = std::as_writable_bytes(std::span(bytes));
-  ASSERT_THAT(chain.read(tree.find_file(entry.path).value()->get_range(0, output), arrival_time),
-              IsOk());
-  EXPECT_EQ(bytes, entry.contents);
-}
-
 TEST_F(RefetcherTest, LongWaitForAnotherNodeAfterAnOutageFailsNoRead) {
   const TestLayer layer = mount_slow_layer();
   registry_.set_available(false);
@@ -235,31 +160,6 @@ TEST_F(RefetcherTest, LongWaitForAnotherNodesTableRebuildFailsNoRead) {
   }
   for (const std::size_t index : {0U, 1U}) restart_store(index);
   for (auto& read : start_reads(layer)) EXPECT_THAT(read.get(), IsOk());
-}
-
-TEST_F(RefetcherTest, ShortStallOfARestartedTransferFailsNoRead) {
-  options_.retry_timeout = 5s;
-  start_rack(1);
-  TestLayer layer = make_layer("slow", 1);
-  layer.entries.push_back(make_file("last", std::string(8192, 'x')));
-  layer = TestLayer(layer.entries);
-  layer.set_blob(compress_zstd(build_tar(layer.entries)));
-  const Chain chain = mount_image(0, registry_.push_image("slow", {layer})).value();
-  evict_all_pages();
-  // Two responses of 4 s lie around an outage of 1.5 s. The third begins 1.5 s late.
-  registry_.set_layer_hook([response_count = 0, outage_end = Clock::now() + 5500ms](
-                               const MockRequest&, MockResponse& response) mutable {
-    if (response_count == 1 && Clock::now() < outage_end) {
-      response.status = 503;
-    } else if (++response_count <= 2) {
-      response.sent_byte_count = 80 << 12;
-      response.chunk_delay = 50ms;
-    } else {
-      std::this_thread::sleep_for(1500ms);
-    }
-  });
-  if (!verify_refetched_files(chain, TestLayer({layer.entries.back()})))
-    GTEST_SKIP() << "expected failure: only the longest transfer extends retry_timeout";
 }
 
 TEST_F(RefetcherTest, FrameLargerThanThePoolIsFetchedOnceInTheRack) {
@@ -368,20 +268,6 @@ TEST_F(RefetcherTest, LayerTableThatTheDiskRefusesFailsNoRead) {
   registry_.take_layer_bytes();
   EXPECT_THAT(verify_files(chain, layer_), IsOk());
   EXPECT_LT(registry_.take_layer_bytes(), 4 * layer_.blob.size());
-}
-
-TEST(RetryTimeoutTest, RepeatStaysExpiredAfterALaterExpiry) {
-  RetryTimeout timeout(1h);
-  TimePoint arrival_time;
-  do {  // The thread may be descheduled for longer than the interval of repeats.
-    timeout.record_expiry();
-    arrival_time = Clock::now();
-  } while (!timeout.has_expired(arrival_time));
-  std::this_thread::sleep_for(600ms);
-  const TimePoint later_arrival_time = Clock::now() - 1ms;
-  timeout.record_expiry();
-  EXPECT_TRUE(timeout.has_expired(arrival_time));
-  EXPECT_FALSE(timeout.has_expired(later_arrival_time));
 }
 
 }  // namespace

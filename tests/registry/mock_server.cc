@@ -88,9 +88,13 @@ void MockServer::serve_connection(int socket) {
     const MockResponse response = handler_(*request);
     lock.unlock();
     const std::string text = format_response(response, request->method != "HEAD");
-    const std::size_t chunk_bytes = response.chunk_delay.count() == 0 ? text.size() : 4096;
+    const std::size_t chunk_bytes =
+        response.chunk_delay.count() == 0 && !response.before_chunk ? text.size() : 4096;
     for (std::size_t offset = 0; offset < text.size(); offset += chunk_bytes) {
-      ::send(socket, &text[offset], std::min(chunk_bytes, text.size() - offset), MSG_NOSIGNAL);
+      if (response.before_chunk && !response.before_chunk()) return;
+      if (::send(socket, &text[offset], std::min(chunk_bytes, text.size() - offset), MSG_NOSIGNAL) <
+          0)
+        return;
       std::this_thread::sleep_for(response.chunk_delay);
     }
     if (response.stalls) return;

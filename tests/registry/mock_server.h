@@ -38,6 +38,9 @@ struct MockResponse {
   bool has_content_length = true;
   // If not zero, the server waits this long after each 4 KiB.
   std::chrono::milliseconds chunk_delay{};
+  // If set, it is called before each 4 KiB, and may block. If it returns false, the server sends
+  // nothing more and leaves the connection open.
+  std::function<bool()> before_chunk;
 };
 
 class MockServer {

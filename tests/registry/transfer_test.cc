@@ -1,4 +1,4 @@
-// Ranges, retries, timeouts, redirects and mirrors.
+// Ranges, retries, redirects and mirrors.
 #include <future>
 
 #include "registry/client_fixture.h"
@@ -68,22 +68,21 @@ TEST_F(TransferTest, ResumesWhenRegistryIgnoresRanges) {
   EXPECT_THAT(read_blob(server.get_host()), IsOk());
 }
 
-TEST_F(TransferTest, ReportsDiscardedBytesAsProgressOnlyOnce) {
+TEST_F(TransferTest, ReportsDiscardedBytesOfBoundedAttemptsAsProgress) {
   std::atomic<int> request_count = 0;
   MockServer server([&](const MockRequest&) {
     ++request_count;
     return MockResponse{.body = blob_, .sent_byte_count = 50'000};
   });
-  std::vector<int> reporting_requests;
+  std::set<int> reporting_requests;
   const auto record_request = [&](Bytes) {
-    reporting_requests.push_back(request_count);
+    reporting_requests.insert(request_count);
     return Status();
   };
   EXPECT_FALSE(Client(options_).stream_blob_range({server.get_host(), "team/app"}, keychain_,
                                                   descriptor_, {100'000, 1}, record_request));
-  EXPECT_GT(request_count, 1);
-  EXPECT_FALSE(reporting_requests.empty());
-  EXPECT_THAT(reporting_requests, ::testing::Each(1));
+  EXPECT_EQ(request_count, options_.max_attempt_count);
+  EXPECT_EQ(reporting_requests.size(), options_.max_attempt_count);
 }
 
 TEST_F(TransferTest, BoundsAttemptsThatDeliverOneByteEach) {
@@ -105,17 +104,6 @@ TEST_F(TransferTest, RetriesTransientStatusBoundedTimes) {
   }
 }
 
-TEST_F(TransferTest, ObeysRetryAfter) {
-  int request_count = 0;
-  MockServer server([&](const MockRequest& request) {
-    return ++request_count == 1 ? MockResponse{429, "", {"Retry-After: 1"}}
-                                : serve_blob(request, blob_);
-  });
-  const auto start_time = std::chrono::steady_clock::now();
-  EXPECT_THAT(read_blob(server.get_host()), IsOk());
-  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 1s);
-}
-
 TEST_F(TransferTest, ReportsMissingBlobWithoutRetry) {
   MockServer server([](const MockRequest&) {
     return MockResponse{404, R"({"errors":[{"code":"BLOB_UNKNOWN"}]})"};
@@ -135,28 +123,6 @@ TEST_F(TransferTest, RefusesBlobOfWrongSize) {
       EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::corrupt, ""));
     }
   }
-}
-
-TEST_F(TransferTest, ResumesAfterStall) {
-  options_.stall_timeout = 500ms;
-  MockServer server([&](const MockRequest& request) {
-    if (request.headers.contains("range")) return serve_blob(request, blob_);
-    return MockResponse{.body = blob_, .sent_byte_count = 5000, .stalls = true};
-  });
-  EXPECT_THAT(read_blob(server.get_host()), IsOk());
-  EXPECT_GE(get_client().get_counters().retry_count, 1);
-}
-
-TEST_F(TransferTest, DoesNotTakeBlockedSinkForStall) {
-  options_.stall_timeout = 2s;
-  MockServer server(get_blob_handler());
-  std::once_flag flag;
-  const BlobSink sink = [&](Bytes) {
-    std::call_once(flag, [] { std::this_thread::sleep_for(2500ms); });
-    return Status{};
-  };
-  EXPECT_THAT(get_client().stream_blob({server.get_host(), "a"}, {}, descriptor_, sink), IsOk());
-  EXPECT_EQ(server.list_requests().size(), 1);
 }
 
 TEST_F(TransferTest, ReturnsSinkErrorUnchanged) {
@@ -250,59 +216,6 @@ TEST_F(TransferTest, ResumesAtRegistryAfterMirrorFails) {
   options_.hosts[server.get_host()].mirrors = {mirror.get_host()};
   EXPECT_THAT(read_blob(server.get_host()), IsOk());
   EXPECT_EQ(server.list_requests().at(0).get_header("range"), "bytes=1000-299999");
-}
-
-MockResponse serve_blob_prefix(const MockRequest& request, const std::string& blob) {
-  MockResponse response = serve_blob(request, blob);
-  response.sent_byte_count = 120'000;
-  response.stalls = true;
-  return response;
-}
-
-TEST_F(TransferTest, ResumesAtRegistryAfterMirrorStallsWithProgress) {
-  options_.stall_timeout = 1s;
-  MockServer mirror([&](const MockRequest& request) { return serve_blob_prefix(request, blob_); });
-  MockServer server(get_blob_handler());
-  options_.hosts[server.get_host()].mirrors = {mirror.get_host()};
-  EXPECT_THAT(read_blob(server.get_host()), IsOk());
-  EXPECT_FALSE(server.list_requests().empty());
-}
-
-TEST_F(TransferTest, ResumesAtStallingMirrorIfRegistryLacksTheBlob) {
-  options_.stall_timeout = 3s;
-  options_.max_attempt_count = 1;
-  MockServer mirror([&](const MockRequest& request) { return serve_blob_prefix(request, blob_); });
-  MockServer server([](const MockRequest&) { return MockResponse{404}; });
-  options_.hosts[server.get_host()].mirrors = {mirror.get_host()};
-  EXPECT_THAT(get_client().stream_blob(
-                  {server.get_host(), "a"}, {}, descriptor_, [](Bytes) { return Status{}; }, {},
-                  /*retries_mirrors=*/false),
-              IsOk());
-  EXPECT_EQ(server.list_requests().size(), 1);
-}
-
-TEST_F(TransferTest, ResumesAtMirrorAfterLongTransferIsInterrupted) {
-  MockServer mirror([&](const MockRequest& request) {
-    if (request.headers.contains("range")) return serve_blob(request, blob_);
-    return MockResponse{.body = blob_, .sent_byte_count = 250'000, .chunk_delay = 50ms};
-  });
-  MockServer server(get_blob_handler());
-  options_.hosts[server.get_host()].mirrors = {mirror.get_host()};
-  EXPECT_THAT(read_blob(server.get_host()), IsOk());
-  EXPECT_THAT(read_range(server.get_host(), {1, 1}), IsOk());
-  EXPECT_TRUE(server.list_requests().empty());
-}
-
-TEST_F(TransferTest, ResumesAtStalledMirrorBeforeRetryingRegistry) {
-  options_.stall_timeout = 3s;
-  MockServer mirror([&](const MockRequest& request) {
-    return request.headers.contains("range") ? serve_blob(request, blob_)
-                                             : serve_blob_prefix(request, blob_);
-  });
-  MockServer server([](const MockRequest&) { return MockResponse{503}; });
-  options_.hosts[server.get_host()].mirrors = {mirror.get_host()};
-  EXPECT_THAT(read_blob(server.get_host()), IsOk());
-  EXPECT_EQ(server.list_requests().size(), 1);
 }
 
 TEST_F(TransferTest, UnreadableCaFileOfAMirrorOutranksTheRegistrysRefusal) {

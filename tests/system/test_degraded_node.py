@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import grpc
 import pytest
@@ -115,12 +116,26 @@ def test_node_without_a_waiting_read_keeps_a_long_lease(make_rack, registry):
 
 
 def test_degraded_node_verifies_the_bytes_of_the_registry(make_rack, registry):
-    rack = make_rack(nodes=2)
+    # The read waits this long for the pool, which has the right bytes.
+    rack = make_rack(nodes=2, retry_timeout="4s")
     layer = build_layer({"data": DATA}, "none")
     root = rack.mount_image(push_shell_image(registry, layer))
     registry.get_blob_path(layer.digest).write_bytes(layer.blob.replace(DATA[:8], bytes(8)))
     with inject_outage(rack, "cut"), pytest.raises(OSError, match="Input/output error"):
         (root / "data").read_bytes()
+
+
+def test_read_that_the_registry_refuses_waits_for_the_pool(make_rack, registry):
+    rack = make_rack(nodes=2)
+    _, root = mount_data_image(rack, registry)
+    registry.get_blob_path(DATA_LAYER.digest).unlink()
+    with ThreadPoolExecutor(1) as executor:
+        with inject_outage(rack, "cut"):
+            read = executor.submit((root / "data").read_bytes)
+            wait_until(lambda: any(DATA_LAYER.digest in request.path
+                                   for request in registry.list_requests()))
+            assert not wait([read], timeout=1).done
+        assert read.result() == DATA
 
 
 @contextlib.contextmanager

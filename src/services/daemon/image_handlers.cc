@@ -79,8 +79,8 @@ Result<Message> handle_prefetch(ImageServices& services, const Message& request,
   RACKPOOL_ASSIGN(pull_request, parse_pull_request(request, connection));
   RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
   RACKPOOL_ASSIGN(chain, services.store->open_chain(get_tenant(request), image.chain_id));
-  RACKPOOL_ASSIGN(uncached_page_count, chain.prefetch(connection.get_stop_token()));
-  image.uncached_page_count = uncached_page_count;
+  RACKPOOL_TRY(chain.prefetch(connection.get_stop_token()));
+  image.uncached_page_count = 0;
   if (services.dax_layers) services.dax_layers->verify_layers(chain);
   return describe_image(image);
 }

@@ -17,6 +17,7 @@ Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
                       std::span<const PageRecord> pages, std::uint32_t index,
                       std::uint32_t end_index, const std::stop_token& stop_token) {
   const auto list_tenants = [&] { return std::vector{chain.get_tenant()}; };
+  Clock& clock = *chain.get_context().options.refetch_clock;
   std::vector<std::byte> page;
   while (index < end_index) {
     RACKPOOL_TRY(check_not_stopped(stop_token));
@@ -35,7 +36,7 @@ Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
                                                   .page_index = index,
                                                   .expected = pages[index],
                                                   .output = page,
-                                                  .arrival_time = std::chrono::steady_clock::now(),
+                                                  .arrival_time = clock.get_time(),
                                                   .stop_token = stop_token}));
     // A read also succeeds from the node's spill file or page buffer.
     RACKPOOL_TRY(chain.get_context().pool.insert_page(make_content_key(pages[index].digest), page));
@@ -46,7 +47,7 @@ Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
 
 }  // namespace
 
-Result<std::uint64_t> Chain::prefetch(const std::stop_token& stop_token) const {
+Status Chain::prefetch(const std::stop_token& stop_token) const {
   Context& context = state_->get_context();
   const CombinedStopSource stop_source(context.stop_source.get_token(), stop_token);
   std::vector<OpenLayer> opened_layers;
@@ -63,11 +64,16 @@ Result<std::uint64_t> Chain::prefetch(const std::stop_token& stop_token) const {
   }
   // Counted last, because the pool may have evicted earlier pages for later ones.
   std::uint64_t absent_page_count = 0;
+  std::uint64_t page_count = 0;
   for (const OpenLayer& opened : opened_layers) {
     RACKPOOL_ASSIGN(is_resident, context.pool.find_resident_pages(opened.table.shared.pages));
     absent_page_count += std::count(is_resident.begin(), is_resident.end(), false);
+    page_count += is_resident.size();
   }
-  return absent_page_count;
+  if (absent_page_count == 0) return {};
+  return make_error(ErrorCode::full,
+                    concatenate("the pool has no space for ", absent_page_count, " of the image's ",
+                                page_count, " pages; a read of those needs the registry"));
 }
 
 Status Chain::load_tables() const { return state_->load_tables(); }

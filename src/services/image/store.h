@@ -51,8 +51,8 @@ class Chain {
   [[nodiscard]] StoredTrace load_trace() const;
   [[nodiscard]] Status store_trace(std::string_view bytes) const;
 
-  // Fetches every page that the pool lacks. Returns how many it still lacks, for want of space.
-  [[nodiscard]] Result<std::uint64_t> prefetch(const std::stop_token& stop_token = {}) const;
+  // Fetches every page that the pool lacks. Fails with `full` unless the pool then holds all pages.
+  [[nodiscard]] Status prefetch(const std::stop_token& stop_token = {}) const;
   // A chain is idle while no container runs on it. The pages of any other count as being in use,
   // because a container's repeated reads stay in its kernel's cache. A new chain is idle.
   void set_idle(bool is_idle) const;

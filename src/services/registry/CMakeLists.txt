@@ -12,5 +12,5 @@ target_link_libraries(rackpool_registry_names PUBLIC rackpool_core
 add_library(rackpool_registry STATIC address_scope.cc authorization.cc client.cc download.cc
                                      endpoint_client.cc hasher.cc host_policy.cc http_transport.cc
                                      manifest.cc url.cc)
-target_link_libraries(rackpool_registry PUBLIC rackpool_registry_names
+target_link_libraries(rackpool_registry PUBLIC rackpool_registry_names rackpool_support
                       PRIVATE OpenSSL::Crypto PkgConfig::curl nlohmann_json::nlohmann_json)

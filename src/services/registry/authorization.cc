@@ -125,7 +125,8 @@ Result<std::vector<HttpRequest>> build_token_requests(const Challenge& challenge
   return std::vector{post_request, get_request};
 }
 
-Result<Authorization> parse_token_response(const Challenge& challenge, std::string_view body) {
+Result<Authorization> parse_token_response(const Challenge& challenge, std::string_view body,
+                                           TimePoint now) {
   const auto response = parse_json_object(body, "the token server's response");
   if (!response) return make_error(ErrorCode::io_error, response.error().message);
   std::string token = get_string_member(*response, "access_token");
@@ -136,9 +137,8 @@ Result<Authorization> parse_token_response(const Challenge& challenge, std::stri
   const double lifetime_s =
       expires_in.is_number() && expires_in > 0 ? expires_in.get<double>() : 60;
   const std::chrono::duration<double> usable_lifetime(0.9 * std::min(lifetime_s, 3600.0));
-  return Authorization{
-      challenge, std::move(header),
-      std::chrono::steady_clock::now() + std::chrono::duration_cast<Duration>(usable_lifetime)};
+  return Authorization{challenge, std::move(header),
+                       now + std::chrono::duration_cast<Duration>(usable_lifetime)};
 }
 
 Digest AuthorizationCache::compute_key(const std::string& repository_url,

@@ -26,7 +26,7 @@ struct Authorization {
   // The challenge that `header` answers. It obtains the next token when this one expires.
   Challenge challenge;
   std::string header;
-  std::chrono::steady_clock::time_point expiry_time = std::chrono::steady_clock::time_point::max();
+  TimePoint expiry_time = TimePoint::max();
   // The realm of `challenge` has failed, and may have moved. `header` is still valid.
   bool is_challenge_stale = false;
 };
@@ -47,7 +47,7 @@ struct Authorization {
     const Challenge& challenge, const std::string& repository_path, const Credentials& credentials);
 
 [[nodiscard]] Result<Authorization> parse_token_response(const Challenge& challenge,
-                                                         std::string_view body);
+                                                         std::string_view body, TimePoint now);
 
 // Bounded. Thread-safe.
 class AuthorizationCache {

@@ -2,7 +2,6 @@
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
-#include "core/base/waiting.h"
 #include "services/registry/endpoint_client.h"
 #include "services/registry/parse_limiter.h"
 #include "services/registry/stalled_endpoints.h"
@@ -19,6 +18,11 @@ constexpr std::string_view kManifestTypes =
     "application/vnd.docker.distribution.manifest.v2+json";
 // Bounds a transfer whose every attempt delivers a few bytes and then fails.
 constexpr unsigned kMaxTotalAttemptCount = 1000;
+// The longest waits for response headers, in units of `stall_timeout`. A pull-through cache sends
+// none until it has the whole blob. The reads that wait for a refetch have a timeout of their own,
+// so a request that the network has dropped must end sooner there.
+constexpr unsigned kMaxPullHeaderTimeoutFactor = 16;
+constexpr unsigned kMaxRefetchHeaderTimeoutFactor = 4;
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
 
 // The random part keeps the nodes of a rack from retrying together.
@@ -66,7 +70,7 @@ struct Client::State {
   // Whether an attempt that began at `start_time` and has just failed without progress was a long
   // wait.
   bool has_stalled(TimePoint start_time) const {
-    return is_stall(std::chrono::steady_clock::now() - start_time);
+    return is_stall(options.clock->get_time() - start_time);
   }
 
   // With `prefers_head`, GET follows only if the cache lacks the document or HEAD is refused.
@@ -75,7 +79,7 @@ struct Client::State {
   Attempt<void> attempt_methods(const Endpoint& endpoint, RepositoryRequest request,
                                 bool prefers_head, bool has_retries) {
     if (request.download.select_head_method(prefers_head)) {
-      const TimePoint start_time = std::chrono::steady_clock::now();
+      const TimePoint start_time = options.clock->get_time();
       Attempt<void> result = endpoint_client.attempt_request(endpoint, request);
       if (result) return result;
       const long status = result.error().status;
@@ -105,8 +109,8 @@ struct Client::State {
                               const Failure& denial, unsigned max_attempt_count,
                               bool has_alternative) {
     endpoint.is_scheme_unknown = endpoint.url.is_tls = false;
-    sleep_unless_stopped(get_retry_delay(options.retry_delay, 1, denial.retry_after),
-                         request.stop_token);
+    options.clock->sleep_for(get_retry_delay(options.retry_delay, 1, denial.retry_after),
+                             request.stop_token);
     ++retry_count;
     Attempt<void> result = repeat_attempts(endpoint, request, max_attempt_count, has_alternative);
     if (result) endpoint_client.cache_scheme(endpoint);
@@ -115,11 +119,11 @@ struct Client::State {
     return result;
   }
 
-  Attempt<void> repeat_attempts(const Endpoint& endpoint, const RepositoryRequest& request,
+  Attempt<void> repeat_attempts(const Endpoint& endpoint, RepositoryRequest request,
                                 unsigned max_attempt_count, bool has_alternative) {
     for (unsigned attempt_count = 1, failure_count = 0;; ++attempt_count) {
       const std::uint64_t delivered_bytes = request.download.get_delivered_bytes();
-      const TimePoint start_time = std::chrono::steady_clock::now();
+      const TimePoint start_time = options.clock->get_time();
       // The methods alternate, because a server may fail only for one of them.
       Attempt<void> result =
           attempt_methods(endpoint, request, attempt_count % 2 == 1, max_attempt_count > 1);
@@ -136,6 +140,11 @@ struct Client::State {
         result.error().is_deferred = true;
         return result;
       }
+      if (result.error().is_header_timeout && !has_alternative) {
+        request.header_timeout_factor = std::min(
+            2 * request.header_timeout_factor,
+            request.retries_mirrors ? kMaxPullHeaderTimeoutFactor : kMaxRefetchHeaderTimeoutFactor);
+      }
       failure_count = has_progressed ? 0 : failure_count + 1;
       if (failure_count >= max_attempt_count || attempt_count == kMaxTotalAttemptCount) {
         result.error().error.message += concatenate(" (after ", attempt_count, " attempts)");
@@ -144,7 +153,7 @@ struct Client::State {
       const Duration delay = has_progressed ? Duration{}
                                             : get_retry_delay(options.retry_delay, failure_count,
                                                               result.error().retry_after);
-      sleep_unless_stopped(delay, request.stop_token);
+      options.clock->sleep_for(delay, request.stop_token);
       if (request.stop_token.stop_requested()) {
         return make_failure(ErrorCode::io_error, "the request was cancelled", Scope::call);
       }
@@ -365,7 +374,7 @@ struct Client::State {
   const ClientOptions options;
   HttpTransport transport{options};
   EndpointClient endpoint_client{options, transport};
-  StalledEndpoints stalled_endpoints{4 * options.stall_timeout};
+  StalledEndpoints stalled_endpoints{*options.clock, 4 * options.stall_timeout};
   ParseLimiter parse_limiter;
   std::atomic<std::uint64_t> blob_bytes{0};
   std::atomic<std::uint64_t> metadata_bytes{0};

@@ -23,7 +23,7 @@ namespace rackpool::registry {
 
 // Receives consecutive parts of a blob on the calling thread, each byte once, retries included. It
 // may block. An error ends the transfer, and is returned unchanged. An empty part reports progress
-// through the bytes before the range, which a registry that ignores ranges sends first.
+// through the bytes before the range, which a registry that ignores ranges sends in each attempt.
 using BlobSink = std::function<Status(Bytes)>;
 
 struct ByteRange {

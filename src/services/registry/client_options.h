@@ -8,6 +8,7 @@
 
 #include "rackpool/types.h"
 #include "services/registry/manifest.h"
+#include "services/support/clock.h"
 
 namespace rackpool::registry {
 
@@ -32,13 +33,16 @@ struct ClientOptions {
   std::filesystem::path certificates_directory = "/etc/docker/certs.d";
   Platform platform;
   Duration connect_timeout = std::chrono::seconds(10);
-  // How long a response may deliver less than 1 KiB before the attempt fails.
+  // How long a response may deliver less than 1 KiB before the attempt fails. At the last endpoint,
+  // the wait for the headers doubles after each attempt that it has ended.
   Duration stall_timeout = std::chrono::seconds(15);
   // How many consecutive attempts may fail without progress. A mirror that is followed by another
   // endpoint gets one.
   unsigned max_attempt_count = 5;
   // The delay before the second attempt. It doubles with each further one.
   Duration retry_delay = std::chrono::milliseconds(100);
+  // Measures all timeouts and delays except `connect_timeout`, which libcurl measures.
+  Clock* clock = &get_system_clock();
 };
 
 }  // namespace rackpool::registry

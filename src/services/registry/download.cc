@@ -114,10 +114,7 @@ bool BlobDownload::read_body(Bytes bytes) {
                                        " bytes that the manifest states"));
   }
   const std::uint64_t end = std::min(response_offset_, get_end_offset());
-  // Discarded bytes that an earlier attempt received too are no progress.
-  const bool has_advanced = end > max_response_offset_;
-  max_response_offset_ = std::max(max_response_offset_, end);
-  if (end > next_offset_ || (has_advanced && next_offset_ < get_end_offset())) {
+  if (next_offset_ < get_end_offset()) {
     const Bytes part =
         end > next_offset_ ? bytes.subspan(next_offset_ - start, end - next_offset_) : Bytes();
     // The caller is libcurl, which an exception must not unwind.

@@ -30,6 +30,8 @@ struct Failure {
   bool is_setup_error = false;
   // Port 443 has rejected the credentials during an outage of port 80, which may be the registry's.
   bool is_port_80_retryable = false;
+  // The server accepted the connection, and sent no response in time.
+  bool is_header_timeout = false;
 };
 
 template <typename T>
@@ -145,7 +147,6 @@ class BlobDownload final : public Download {
   // The blob offset of the next byte of the current response. At most `next_offset_` until the
   // range is complete.
   std::uint64_t response_offset_ = 0;
-  std::uint64_t max_response_offset_ = 0;
   bool requires_stated_size_ = false;
   std::optional<Failure> failure_;
   const BlobSink& sink_;

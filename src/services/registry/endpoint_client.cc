@@ -77,6 +77,7 @@ Failure classify_status(const HttpResponse& response, const std::string& origin)
 
 Failure classify_transport_failure(const HttpOutcome& outcome, const std::string& origin) {
   Failure failure{{ErrorCode::io_error, origin + ": " + outcome.failure_message}, Scope::attempt};
+  failure.is_header_timeout = outcome.is_header_timeout;
   if (outcome.failure == TransportFailure::cancelled) failure.scope = Scope::call;
   if (outcome.failure == TransportFailure::certificate) {
     failure.scope = Scope::endpoint;
@@ -129,7 +130,8 @@ Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const Repositor
   if (endpoint.descriptor_url) {
     const HttpRequest first_request{.url = *endpoint.descriptor_url,
                                     .headers = request.download.get_request_headers(),
-                                    .max_scope = AddressScope::global};
+                                    .max_scope = AddressScope::global,
+                                    .header_timeout_factor = request.header_timeout_factor};
     const auto send_anonymously = [&](const HttpRequest& http_request) {
       return send_request(endpoint, http_request, request.download, request.stop_token);
     };
@@ -192,6 +194,7 @@ Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const Repositor
 Attempt<EndpointClient::Reply> EndpointClient::fetch_resource(const Endpoint& endpoint,
                                                               const RepositoryRequest& request) {
   HttpRequest first_request{endpoint.url, request.download.get_request_headers()};
+  first_request.header_timeout_factor = request.header_timeout_factor;
   first_request.url.target += request.repository.path + "/" + request.resource;
   if (endpoint.is_mirror) {
     first_request.url.target += "?ns=" + encode_url_component(request.repository.registry);
@@ -214,7 +217,7 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
 
   std::optional<Authorization> authorization = authorizations_.find_entry(cache_key);
   std::optional<Challenge> challenge;
-  if (authorization && (authorization->expiry_time <= std::chrono::steady_clock::now() ||
+  if (authorization && (authorization->expiry_time <= options_.clock->get_time() ||
                         (request.needs_new_token && authorization->challenge.scheme == "bearer"))) {
     if (!authorization->is_challenge_stale) challenge = authorization->challenge;
     authorization.reset();
@@ -321,7 +324,8 @@ Attempt<Authorization> EndpointClient::fetch_token(const Endpoint& endpoint,
     result.error().status = 0;
     return tl::unexpected(std::move(result.error()));
   }
-  return to_setup_attempt(parse_token_response(challenge, download.take_text()));
+  return to_setup_attempt(
+      parse_token_response(challenge, download.take_text(), options_.clock->get_time()));
 }
 
 Attempt<EndpointClient::Reply> EndpointClient::send_request(const Endpoint& endpoint,

@@ -33,6 +33,8 @@ struct RepositoryRequest {
   // As in Client::stream_blob.
   bool retries_mirrors = true;
   EndpointSelection* selection = nullptr;
+  // As in HttpRequest.
+  unsigned header_timeout_factor = 1;
 };
 
 // Thread-safe.

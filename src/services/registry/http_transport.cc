@@ -11,7 +11,6 @@
 namespace rackpool::registry {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
 constexpr std::size_t kMaxIdleHandleCount = 32;
@@ -27,12 +26,13 @@ struct Exchange {
   const HttpRequest& request;
   BodyReader& reader;
   const std::stop_token& stop_token;
-  Duration stall_timeout;
+  const ClientOptions& options;
   bool uses_proxy;
-  Clock::time_point progress_time = Clock::now();
+  TimePoint progress_time = options.clock->get_time();
   Duration max_idle_duration{};
   std::size_t bytes_since_progress = 0;
   std::size_t header_bytes = 0;
+  bool has_status_line = false;
   bool has_begun = false;
   bool is_ended_by_receiver = false;
   bool has_refused_address = false;
@@ -81,8 +81,19 @@ bool deliver_body(Exchange& exchange, std::string_view body) {
   return exchange.response.error_body.size() <= kMaxErrorBodyBytes;
 }
 
+Duration get_stall_timeout(const Exchange& exchange) {
+  return exchange.options.stall_timeout *
+         (exchange.has_status_line ? 1 : exchange.request.header_timeout_factor);
+}
+
 Duration get_max_idle_duration(const Exchange& exchange) {
-  return std::max<Duration>(exchange.max_idle_duration, Clock::now() - exchange.progress_time);
+  return std::max<Duration>(exchange.max_idle_duration,
+                            exchange.options.clock->get_time() - exchange.progress_time);
+}
+
+void record_progress(Exchange& exchange) {
+  exchange.max_idle_duration = get_max_idle_duration(exchange);
+  exchange.progress_time = exchange.options.clock->get_time();
 }
 
 std::size_t handle_body(char* data, std::size_t, std::size_t size, void* context) {
@@ -93,7 +104,7 @@ std::size_t handle_body(char* data, std::size_t, std::size_t size, void* context
   exchange.bytes_since_progress += size;
   if (exchange.bytes_since_progress >= kMinProgressBytes) {
     exchange.bytes_since_progress = 0;
-    exchange.progress_time = Clock::now();
+    exchange.progress_time = exchange.options.clock->get_time();
   }
   return exchange.is_ended_by_receiver ? CURL_WRITEFUNC_ERROR : size;
 }
@@ -102,6 +113,10 @@ std::size_t handle_body(char* data, std::size_t, std::size_t size, void* context
 std::size_t handle_header(char*, std::size_t, std::size_t size, void* context) {
   auto& exchange = *static_cast<Exchange*>(context);
   exchange.header_bytes += size;
+  // The code stays zero during a proxy's response to CONNECT.
+  long status = 0;
+  curl_easy_getinfo(exchange.handle, CURLINFO_RESPONSE_CODE, &status);
+  if (status != 0 && !std::exchange(exchange.has_status_line, true)) record_progress(exchange);
   return exchange.header_bytes > kMaxHeaderBytes ? CURL_WRITEFUNC_ERROR : size;
 }
 
@@ -109,7 +124,7 @@ std::size_t handle_header(char*, std::size_t, std::size_t size, void* context) {
 int handle_progress(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
   const auto& exchange = *static_cast<Exchange*>(context);
   return exchange.stop_token.stop_requested() ||
-         Clock::now() - exchange.progress_time > exchange.stall_timeout;
+         exchange.options.clock->get_time() - exchange.progress_time > get_stall_timeout(exchange);
 }
 
 std::string get_written_authority(const Url& url) {
@@ -243,7 +258,7 @@ HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& 
     case CURLE_ABORTED_BY_CALLBACK:
       return fail(TransportFailure::stalled,
                   concatenate("the response stalled for ",
-                              exchange.stall_timeout / std::chrono::milliseconds(1), " ms"));
+                              get_stall_timeout(exchange) / std::chrono::milliseconds(1), " ms"));
     case CURLE_WRITE_ERROR:
       return fail(TransportFailure::interrupted, "the response headers exceed 256 KiB");
     case CURLE_COULDNT_RESOLVE_PROXY:
@@ -269,8 +284,7 @@ HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const Tls
                                            BodyReader& reader, const std::stop_token& stop_token) {
   std::string key = concatenate(request.url.get_origin(), " ", static_cast<int>(request.max_scope));
   Handle handle = acquire_handle(key);
-  Exchange exchange{handle.get(),           request, reader, stop_token, options_.stall_timeout,
-                    is_proxied(request.url)};
+  Exchange exchange{handle.get(), request, reader, stop_token, options_, is_proxied(request.url)};
   const HeaderList headers = build_header_list(request);
   std::array<char, CURL_ERROR_SIZE> message{};
   curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
@@ -288,6 +302,8 @@ HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const Tls
       build_outcome(exchange, code, message[0] != 0 ? message.data() : curl_easy_strerror(code));
   outcome.peer_scope = get_peer_scope(exchange);
   outcome.uses_proxy = exchange.uses_proxy;
+  outcome.is_header_timeout =
+      outcome.failure == TransportFailure::stalled && !exchange.has_status_line;
   outcome.max_idle_duration = get_max_idle_duration(exchange);
   curl_easy_reset(handle.get());
   if (code == CURLE_OK) release_handle(std::move(key), std::move(handle));

@@ -69,6 +69,8 @@ struct HttpRequest {
   // one this applies only to an address in `url`.
   AddressScope max_scope = AddressScope::local;
   BodyMode body_mode = BodyMode::raw;
+  // The response's first byte may take this many times ClientOptions::stall_timeout.
+  unsigned header_timeout_factor = 1;
 };
 
 enum class TransportFailure {
@@ -88,6 +90,8 @@ struct HttpOutcome {
   // Of the server's address.
   AddressScope peer_scope = AddressScope::global;
   bool uses_proxy = false;
+  // Whether the exchange has stalled before its status line.
+  bool is_header_timeout = false;
   // The longest interval without progress, as `stall_timeout` defines it.
   Duration max_idle_duration{};
 };

@@ -1,6 +1,7 @@
 #include "services/registry/manifest.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 #include <utility>
@@ -162,6 +163,11 @@ Result<std::vector<std::string>> get_string_list(const Json& object, std::string
 }
 
 }  // namespace
+
+bool is_tar_layer_type(std::string_view media_type) {
+  return std::ranges::any_of(std::array{".tar", ".tar+gzip", ".tar.gzip", ".tar+zstd", ".tar.zstd"},
+                             [&](const char* suffix) { return media_type.ends_with(suffix); });
+}
 
 Result<Manifest> parse_manifest(std::string_view text, const Platform& platform) {
   RACKPOOL_ASSIGN(document, parse_json_object(text, "the manifest"));

@@ -89,6 +89,9 @@ struct ImageConfig {
   RuntimeConfig runtime_config;
 };
 
+// Whether `media_type` claims a tar archive that is uncompressed, or compressed with gzip or zstd.
+[[nodiscard]] bool is_tar_layer_type(std::string_view media_type);
+
 // Parses an index or a manifest. Fails with `not_found` if an index has no entry for `platform`.
 [[nodiscard]] Result<Manifest> parse_manifest(std::string_view text, const Platform& platform);
 [[nodiscard]] Result<ImageConfig> parse_image_config(std::string_view text);

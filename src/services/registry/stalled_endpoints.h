@@ -14,13 +14,14 @@ namespace rackpool::registry {
 class StalledEndpoints {
  public:
   // One request in each `probe_interval` finds out whether a stalled endpoint has recovered.
-  explicit StalledEndpoints(Duration probe_interval) : probe_interval_(probe_interval) {}
+  StalledEndpoints(Clock& clock, Duration probe_interval)
+      : clock_(clock), probe_interval_(probe_interval) {}
 
   void record_attempt(const Endpoint& endpoint, bool has_stalled) {
     if (endpoint.descriptor_url || (!endpoint.is_mirror && endpoint.index == 0)) return;
     const std::lock_guard lock(mutex_);
     if (has_stalled) {
-      probe_times_[endpoint.url.get_origin()] = std::chrono::steady_clock::now() + probe_interval_;
+      probe_times_[endpoint.url.get_origin()] = clock_.get_time() + probe_interval_;
     } else {
       probe_times_.erase(endpoint.url.get_origin());
     }
@@ -30,7 +31,7 @@ class StalledEndpoints {
   [[nodiscard]] std::vector<Endpoint> list_alternatives(std::vector<Endpoint> endpoints) {
     std::erase_if(endpoints,
                   [](const Endpoint& endpoint) { return endpoint.descriptor_url.has_value(); });
-    const TimePoint now = std::chrono::steady_clock::now();
+    const TimePoint now = clock_.get_time();
     const std::lock_guard lock(mutex_);
     const std::size_t stalled_count = std::erase_if(endpoints, [&](const Endpoint& endpoint) {
       const auto entry = probe_times_.find(endpoint.url.get_origin());
@@ -44,6 +45,7 @@ class StalledEndpoints {
   }
 
  private:
+  Clock& clock_;
   const Duration probe_interval_;
   std::mutex mutex_;
   // By origin.

@@ -23,8 +23,7 @@ class RetryTimeout {
   [[nodiscard]] Duration get_duration() const { return timeout_; }
 
   // `extension` is added to the timeout. It does not apply to a repeat.
-  [[nodiscard]] bool has_expired(TimePoint arrival_time, Duration extension = {},
-                                 TimePoint now = std::chrono::steady_clock::now()) const {
+  [[nodiscard]] bool has_expired(TimePoint arrival_time, Duration extension, TimePoint now) const {
     const std::lock_guard lock(mutex_);
     return now - arrival_time - extension >= timeout_ ||
            std::ranges::any_of(repeat_intervals_, [&](const Interval& interval) {
@@ -33,9 +32,8 @@ class RetryTimeout {
   }
 
   // Records that a read fails because it has expired.
-  void record_expiry() {
+  void record_expiry(TimePoint now) {
     const std::lock_guard lock(mutex_);
-    const TimePoint now = std::chrono::steady_clock::now();
     if (repeat_intervals_.empty() || now >= repeat_intervals_.back().end_time) {
       repeat_intervals_.push_back({.start_time = now});
     }

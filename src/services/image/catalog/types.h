@@ -15,6 +15,7 @@
 #include "services/image/format/file_tree.h"
 #include "services/image/format/limits.h"
 #include "services/registry/client.h"
+#include "services/support/clock.h"
 
 namespace rackpool::image {
 
@@ -22,8 +23,10 @@ struct StoreOptions {
   // Holds the tables of pulled images and each tenant's latest credentials for them. The store
   // creates it, accessible to its owner only.
   std::filesystem::path directory;
-  // How long a read waits for a failing registry.
+  // How long a read waits without progress for a failing registry or an unreachable pool.
   Duration retry_timeout = std::chrono::seconds(120);
+  // Measures `retry_timeout`, and must be the source of Chain::read's `arrival_time`.
+  Clock* refetch_clock = &get_system_clock();
   // How long another node's load may make no progress before this node takes it over.
   Duration stall_timeout = std::chrono::seconds(10);
   // How often the pages of open chains are protected from eviction. The store's background work

@@ -11,7 +11,6 @@ namespace rackpool::image {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 // A waiting read looks for its page, and at its sources, at least this often.
 constexpr Duration kPollInterval = 50ms;
@@ -54,9 +53,9 @@ Status Refetcher::read_page(const Request& request) {
     return make_error(ErrorCode::corrupt, concatenate("a read exceeds page ", request.page_index));
   }
   // A fetch writes to `read.bytes` at any time, so that cannot be the caller's output.
-  Read read{request};
+  Read read{request, clock_.get_time()};
   std::unique_lock lock(mutex_);
-  if (reads_.empty()) pauses_.skip_idle_period(Clock::now());
+  if (reads_.empty()) pauses_.skip_idle_period(clock_.get_time());
   const auto entry = reads_.emplace(request.expected.digest, &read);
   Result<bool> is_served = false;
   while (is_served == false && !read.bytes) {
@@ -66,9 +65,9 @@ Status Refetcher::read_page(const Request& request) {
       return catch_exceptions([&] { return advance_read(read); });
     });
     lock.lock();
-    fetch_ended_.wait_for(lock, request.stop_token, kPollInterval,
-                          [&] { return is_served != false || ended_fetch_count_ != ended_count; });
-    pauses_.record_poll(Clock::now());
+    clock_.wait_until(fetch_ended_, lock, request.stop_token, clock_.get_time() + kPollInterval,
+                      [&] { return is_served != false || ended_fetch_count_ != ended_count; });
+    pauses_.record_poll(clock_.get_time());
   }
   reads_.erase(entry);
   if (!read.bytes) return is_served.map([](bool) {});
@@ -81,6 +80,7 @@ Result<bool> Refetcher::advance_read(Read& read) {
   Lookup lookup{make_content_key(request.expected.digest), request.output, request.offset};
   RACKPOOL_TRY(context_.pool.look_up_pages({&lookup, 1}, page_cache::PageAccess::probe));
   if (is_page_hit(lookup)) return true;
+  read.is_absent_from_pool |= !has_error(lookup.result, ErrorCode::unavailable);
 
   FetchState best_state = FetchState::refused;
   Error best_error{ErrorCode::not_found, "the image has been removed"};
@@ -109,19 +109,28 @@ Result<bool> Refetcher::advance_read(Read& read) {
       }
     }
   }
-  if (best_state == FetchState::refused) return tl::unexpected(best_error);
   if (best_state >= FetchState::slow) return false;
   const std::lock_guard lock(mutex_);
-  if (!has_read_expired(read, *best_source)) return false;
-  best_source->timeout.record_expiry();
+  const TimePoint now = clock_.get_time();
+  if (best_state == FetchState::refused ? must_wait_for_pool(read, now)
+                                        : !has_read_expired(read, *best_source, now)) {
+    return false;
+  }
+  if (best_state == FetchState::failing) best_source->timeout.record_expiry(now);
+  if (!read.is_absent_from_pool) pool_timeout_.record_expiry(now);
   return tl::unexpected(best_error);
 }
 
-bool Refetcher::has_read_expired(const Read& read, const Source& source) {
-  // A pause can begin between any two readings of the clock, so there is only one.
-  const TimePoint now = Clock::now();
+bool Refetcher::must_wait_for_pool(const Read& read, TimePoint now) {
   const TimePoint arrival_time = read.request.arrival_time;
   pauses_.record_poll(now);
+  return !read.is_absent_from_pool &&
+         !pool_timeout_.has_expired(arrival_time, pauses_.sum_pauses_since(arrival_time), now);
+}
+
+bool Refetcher::has_read_expired(const Read& read, const Source& source, TimePoint now) {
+  if (must_wait_for_pool(read, now)) return false;
+  const TimePoint arrival_time = read.request.arrival_time;
   // A wait behind reads that the source has served is no outage.
   const Duration queue_duration =
       std::max(std::min(source.delivery_time.load(), read.start_time), arrival_time) - arrival_time;
@@ -138,7 +147,7 @@ Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request
     const std::lock_guard lock(mutex_);
     auto& source = sources_[{origin.record->tenant, origin.get_name()}];
     auto& fetcher = fetchers_[make_layer_table_name(*origin.layer)];
-    source.use_time = fetcher.use_time = Clock::now();
+    source.use_time = fetcher.use_time = clock_.get_time();
     if (!source.value) source.value = std::make_shared<Source>(context_.options.retry_timeout);
     candidate.source = source.value;
     candidate.fetcher = fetcher.value;
@@ -169,7 +178,7 @@ std::shared_ptr<SpanFetcher> Refetcher::add_fetcher(
       [charge = std::move(table_charge)](const SpanFetcher* unused) { delete unused; });
   const std::lock_guard lock(mutex_);
   auto& entry = fetchers_[make_layer_table_name(layer)];
-  if (!entry.value) entry = {fetcher, Clock::now()};
+  if (!entry.value) entry = {fetcher, clock_.get_time()};
   return entry.value;
 }
 
@@ -178,7 +187,7 @@ Refetcher::FetchState Refetcher::advance_candidate(Read& read, const Candidate& 
   const Request& request = read.request;
   const std::size_t credentials_hash = candidate.origin.hash_credentials();
   const std::lock_guard lock(mutex_);
-  const TimePoint now = Clock::now();
+  const TimePoint now = clock_.get_time();
   Source& source = *candidate.source;
   if (std::exchange(source.credentials_hash, credentials_hash) != credentials_hash) {
     source.failures.clear();
@@ -192,7 +201,7 @@ Refetcher::FetchState Refetcher::advance_candidate(Read& read, const Candidate& 
     has_failed_since_arrival |= failure.time >= request.arrival_time;
     // Only a transient failure is worth a second attempt for the same read.
     const bool is_final = failure.time >= request.arrival_time &&
-                          (!is_transient(error) || has_read_expired(read, source));
+                          (!is_transient(error) || has_read_expired(read, source, now));
     if (!is_fetching && (is_final || now < failure.time + get_retry_delay(failure.count))) {
       return is_transient(error) ? FetchState::failing : FetchState::refused;
     }
@@ -210,7 +219,11 @@ Refetcher::FetchState Refetcher::advance_candidate(Read& read, const Candidate& 
   const Fetch& fetch = (entry != source.fetches.end() ? entry : source.fetches.begin())->second;
   const Duration transfer_duration = std::min<Duration>(
       fetch.transfer_duration, fetch.progress_time.load() - request.arrival_time);
-  read.timeout_extension = std::max(read.timeout_extension, transfer_duration);
+  TransferTime& transfer_time = read.transfer_times[&source];
+  transfer_time.record_sample(
+      {fetch.number, std::max(transfer_duration, Duration{}), fetch.delivered_bytes});
+  // The sources transfer concurrently, so their times do not add up.
+  read.timeout_extension = std::max(read.timeout_extension, transfer_time.get_total());
   const bool has_stalled = now - fetch.progress_time.load() > kStallInterval;
   source.is_degraded |= has_stalled || now > fetch.due_time;
   // Of many failing sources, one has always just begun its next attempt, which is no progress.
@@ -229,8 +242,9 @@ void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index
       candidate.fetcher ? candidate.fetcher->get_reader().get_span_bytes(candidate.span_index)
                         : candidate.origin.layer->blob.size;
   Fetch& fetch = candidate.source->fetches[candidate.span_index];
-  fetch.due_time = Clock::now() + kStallInterval + (size >> 20) * kDurationPerMebibyte;
-  fetch.progress_time = Clock::now();
+  fetch.number = ++started_fetch_count_;
+  fetch.due_time = clock_.get_time() + kStallInterval + (size >> 20) * kDurationPerMebibyte;
+  fetch.progress_time = clock_.get_time();
   fetch.is_retry = !candidate.source->failures.empty();
   // No other repository waits for a degraded source, and no read waits twice for a late one.
   fetch.uses_blob_lock = !candidate.source->is_degraded && !candidate.is_fallback;
@@ -251,9 +265,8 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
                                const registry::BlobSink& sink) {
     // An attempt with other credentials continues after the bytes that the sink has.
     const auto forward_bytes = [&](Bytes bytes) {
-      // The failed fetch may have discarded the same bytes.
-      if (bytes.empty() && fetch.is_retry) return Status{};
-      fetch.record_bytes();
+      fetch.delivered_bytes += bytes.size();
+      fetch.record_bytes(clock_.get_time());
       range = {range.offset + bytes.size(), range.length - bytes.size()};
       return sink(bytes);
     };
@@ -267,14 +280,14 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
   };
   // During an outage, nodes take the load lock in turn, which must not count as progress.
   const auto record_progress = [&](Duration stall_duration) {
-    if (!fetch.is_retry) fetch.record_progress(Clock::now() - stall_duration);
+    if (!fetch.is_retry) fetch.record_progress(clock_.get_time() - stall_duration);
   };
   // A wait for another repository must not make this source late, or reads would use other
   // tenants'.
   const auto extend_due_time = [&](Duration wait_duration) {
     const std::lock_guard lock(mutex_);
     fetch.due_time += wait_duration;
-    fetch.progress_time = Clock::now();
+    fetch.progress_time = clock_.get_time();
   };
   const std::string blob_name = fetch.uses_blob_lock ? origin.layer->blob.digest.to_string() : "";
   // Serving can last for as long as the image runs, so it does not count as a fetch.
@@ -284,22 +297,22 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
     finish_fetch(candidate, {});
   };
   const auto record_and_deliver = [&](const Digest& digest, Bytes page) {
-    candidate.source->delivery_time = Clock::now();
+    candidate.source->delivery_time = clock_.get_time();
     deliver_page(digest, page);
   };
   const auto fetch_page = [&](registry::EndpointSelection& selection) {
-    const Status result =
-        candidate.fetcher->fetch_page({.source_name = origin.get_name(),
-                                       .blob_name = blob_name,
-                                       .tenant = origin.record->tenant,
-                                       .fetch_range = std::bind_front(fetch_range, &selection),
-                                       .page_index = page_index,
-                                       .on_page = record_and_deliver,
-                                       .on_wait = record_progress,
-                                       .on_holder_progress = [&] { fetch.record_bytes(); },
-                                       .on_blob_lock_wait = extend_due_time,
-                                       .on_serve = begin_serving,
-                                       .stop_token = stop_token});
+    const Status result = candidate.fetcher->fetch_page(
+        {.source_name = origin.get_name(),
+         .blob_name = blob_name,
+         .tenant = origin.record->tenant,
+         .fetch_range = std::bind_front(fetch_range, &selection),
+         .page_index = page_index,
+         .on_page = record_and_deliver,
+         .on_wait = record_progress,
+         .on_holder_progress = [&] { fetch.record_bytes(clock_.get_time()); },
+         .on_blob_lock_wait = extend_due_time,
+         .on_serve = begin_serving,
+         .stop_token = stop_token});
     // Once serving has begun, `fetch` no longer exists, so the call must not be repeated.
     return is_serving ? Status{} : result;
   };
@@ -325,7 +338,8 @@ Status Refetcher::load_table(const Candidate& candidate, Fetch& fetch) {
         return LayerProvider(context_, record, {}, /*is_for_start=*/false,
                              /*retries_mirrors=*/false)
             .open_layer(
-                *origin.layer, [&] { fetch.record_bytes(); }, /*may_use_memory=*/true)
+                *origin.layer, [&] { fetch.record_bytes(clock_.get_time()); },
+                /*may_use_memory=*/true)
             .and_then(keep_table);
       });
 }
@@ -343,7 +357,7 @@ void Refetcher::deliver_page(const Digest& digest, Bytes page) {
 void Refetcher::finish_fetch(const Candidate& candidate, const Status& status) {
   const std::lock_guard lock(mutex_);
   Source& source = *candidate.source;
-  source.is_degraded = !status || Clock::now() > source.fetches[candidate.span_index].due_time;
+  source.is_degraded = !status || clock_.get_time() > source.fetches[candidate.span_index].due_time;
   source.fetches.erase(candidate.span_index);
   if (status) {
     source.failures.erase(kWholeBlob);
@@ -351,7 +365,7 @@ void Refetcher::finish_fetch(const Candidate& candidate, const Status& status) {
   } else {
     Failure& failure =
         source.failures[has_error(status, ErrorCode::corrupt) ? candidate.span_index : kWholeBlob];
-    failure = {status.error(), Clock::now(), failure.count + 1};
+    failure = {status.error(), clock_.get_time(), failure.count + 1};
     if (std::has_single_bit(++source.total_failure_count) &&
         !context_.stop_source.stop_requested()) {
       spdlog::warn("refetch from {} for tenant {:?} failed ({} failures so far): {:?}",
@@ -364,7 +378,7 @@ void Refetcher::finish_fetch(const Candidate& candidate, const Status& status) {
 }
 
 void Refetcher::close_idle_sources() {
-  const auto is_idle = [now = Clock::now()](const auto& entry) {
+  const auto is_idle = [now = clock_.get_time()](const auto& entry) {
     return entry.second.value.use_count() <= 1 && now - entry.second.use_time > kSpillTimeout;
   };
   const std::lock_guard lock(mutex_);

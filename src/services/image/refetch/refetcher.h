@@ -10,6 +10,7 @@
 
 #include "services/image/pull/layer_source.h"
 #include "services/image/refetch/span_fetcher.h"
+#include "services/image/refetch/transfer_time.h"
 #include "services/support/request_admission.h"
 #include "services/support/retry_timeout.h"
 
@@ -35,10 +36,9 @@ class Refetcher {
     TimePoint arrival_time;
     std::stop_token stop_token;
   };
-  // Fills `output` from `offset` of the page. Fails at once if every source denies access, has lost
-  // the blob or sends other bytes. Otherwise it fails after the retry timeout, unless a fetch of
-  // the page is then making progress. The longest transfer does not count towards that timeout,
-  // nor does a pause of the process.
+  // Fills `output` from `offset` of the page. Fails at once if the pool lacks the page and every
+  // source denies access, has lost the blob or sends other bytes. Otherwise it fails after
+  // StoreOptions::retry_timeout, which counts neither TransferTime nor a pause of the process.
   [[nodiscard]] Status read_page(const Request& request);
   // Frees the memory and the spill files that no read has used for kSpillTimeout.
   void close_idle_sources();
@@ -49,16 +49,22 @@ class Refetcher {
   // Of the node. Beyond it, a fetch starts only if its registry has no other.
   static constexpr std::int64_t kMaxFetchCount = 256;
 
+  struct Source;
   struct Read {
     const Request& request;
+    // Between its arrival and this time, the request has waited in a queue or for its earlier
+    // pages.
+    TimePoint start_time;
     // The requested bytes, once a fetch has delivered them.
     std::optional<std::vector<std::byte>> bytes;
-    // The greatest Fetch::transfer_duration, not the sum, so that endless retries still time out.
+    // Whether a lookup has reached the pool and missed. Until then, the pool may have the page.
+    bool is_absent_from_pool = false;
+    std::map<const Source*, TransferTime> transfer_times;
+    // The greatest total that any of `transfer_times` has had.
     Duration timeout_extension{};
-    // Since its arrival, the request has waited in a queue or for its earlier pages.
-    TimePoint start_time = std::chrono::steady_clock::now();
   };
   struct Fetch {
+    std::uint64_t number = 0;
     // From then on, reads also use their next source.
     TimePoint due_time;
     std::atomic<TimePoint> progress_time;
@@ -68,11 +74,12 @@ class Refetcher {
     std::atomic<bool> has_bytes{false};
     // The time during which it has made progress without a stall.
     std::atomic<Duration> transfer_duration{};
+    std::atomic<std::uint64_t> delivered_bytes{0};
 
     // One thread calls these two at a time.
     void record_progress(TimePoint time);
-    void record_bytes() {
-      record_progress(std::chrono::steady_clock::now());
+    void record_bytes(TimePoint time) {
+      record_progress(time);
       has_bytes = true;
     }
   };
@@ -127,8 +134,11 @@ class Refetcher {
       std::shared_ptr<MemoryBudget::Charge> table_charge = {});
   // Sets `error` if the candidate has failed.
   [[nodiscard]] FetchState advance_candidate(Read& read, const Candidate& candidate, Error& error);
-  // These three require `mutex_`.
-  [[nodiscard]] bool has_read_expired(const Read& read, const Source& source);
+  // These four require `mutex_`. A pause can begin between any two readings of the clock, so one
+  // decision uses one `now`.
+  [[nodiscard]] bool has_read_expired(const Read& read, const Source& source, TimePoint now);
+  // Whether `read` must go on waiting for the pool, whatever its sources answer.
+  [[nodiscard]] bool must_wait_for_pool(const Read& read, TimePoint now);
   void start_fetch(const Candidate& candidate, std::uint32_t page_index);
   void join_ended_threads();
 
@@ -139,11 +149,15 @@ class Refetcher {
   void finish_fetch(const Candidate& candidate, const Status& status);
 
   Context& context_;
+  Clock& clock_ = *context_.options.refetch_clock;
+  // Of the reads for which the pool has been unreachable since their arrival.
+  RetryTimeout pool_timeout_{context_.options.retry_timeout};
   PageBuffer page_buffer_;
   // By registry, blob and tenant, so that one that stalls leaves fetches for the others.
   RequestAdmission admission_{kMaxFetchCount};
   std::mutex mutex_;
   std::condition_variable_any fetch_ended_;
+  std::uint64_t started_fetch_count_ = 0;
   std::uint64_t ended_fetch_count_ = 0;
   // By the digest of the page.
   std::multimap<Digest, Read*> reads_;

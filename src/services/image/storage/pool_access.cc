@@ -140,7 +140,7 @@ Status PoolAccess::look_up_pages(std::span<Lookup> lookups, page_cache::PageAcce
                       return page_cache::look_up_pages(session, batch, access);
                     }));
     if (!has_run) {
-      for (Lookup& lookup : batch) lookup.result = make_error(ErrorCode::not_found);
+      for (Lookup& lookup : batch) lookup.result = make_error(ErrorCode::unavailable);
     }
     lookups = lookups.subspan(batch.size());
   }

@@ -86,7 +86,8 @@ class PoolAccess {
   // Those of the pool that the node joined last, and all zero until it has joined.
   [[nodiscard]] page_cache::PoolProperties get_properties();
 
-  // Performs any number of `lookups` in batches. is_page_hit returns the outcome of each.
+  // Performs any number of `lookups` in batches. is_page_hit returns the outcome of each. On a
+  // degraded node, each has the result `unavailable`.
   [[nodiscard]] Status look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access);
   // Fills `output` from `offset` and returns true, unless the page is absent. For polling: it
   // counts as neither a hit nor a miss.
