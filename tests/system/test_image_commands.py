@@ -10,7 +10,7 @@ import pytest
 
 from container_fixtures import create_registry  # noqa: F401
 from image_builder import build_image, build_layer
-from rack_driver import (EXIT_ACCESS_DENIED, EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER,
+from rack_driver import (EXIT_ACCESS_DENIED, EXIT_CORRUPT, EXIT_FULL, EXIT_NOT_FOUND, EXIT_OTHER,
                          EXIT_UNAVAILABLE, EXIT_USAGE, needs_root, wait_until)
 from registry_fixtures import Registry
 
@@ -143,6 +143,24 @@ def test_prefetch_reloads_evicted_pages(make_rack, registry):
         rack.run_command("erase", key)
     rack.run_command("prefetch", reference)
     assert list_images(rack)[0]["resident_bytes"] == 8 * MIB
+
+
+def test_prefetch_fails_if_the_pool_cannot_hold_the_image(make_rack, registry):
+    image = build_image([build_layer({"file": make_contents(1, 24 * MIB)}, "none")])
+    make_rack(nodes=1, pool_size="16MiB").expect_error(
+        EXIT_FULL, "no space for", "prefetch", registry.push_image("app", image))
+
+
+@pytest.mark.parametrize("media_type, blob", [
+    ("application/vnd.oci.image.layer.nydus.blob.v1", b"\x28\xb5\x2f\xfd" + b"chunks" * 1000),
+    ("application/vnd.oci.image.layer.v1.tar+gzip+encrypted", make_contents(1, 8192)),
+    ("application/vnd.erofs.layer.v1", bytes(1024) + b"\xe2\xe1\xf5\xe0" + bytes(3068)),
+], ids=["nydus", "encrypted", "erofs"])
+def test_layer_in_another_format_is_refused_by_its_media_type(rack, registry, media_type, blob):
+    layer = build_layer(blob, compression="none")
+    layer.media_type = media_type
+    rack.expect_error(EXIT_USAGE, media_type, "pull",
+                      registry.push_image("app", build_image([layer])))
 
 
 def test_bad_images_are_refused_and_never_listed(rack, registry):

@@ -6,6 +6,7 @@
 #include "core/base/errors.h"
 #include "services/image/decode/gzip_decoder.h"
 #include "services/image/unpack/archive_reader.h"
+#include "services/registry/text.h"
 
 namespace rackpool::image {
 namespace {
@@ -16,6 +17,7 @@ constexpr std::size_t kSpeculationBlockBytes = 4 << 20;
 // Also the number of speculations in progress.
 constexpr std::size_t kInputQueueLength = 10;
 constexpr std::size_t kOutputQueueLength = 6;
+constexpr std::uint64_t kEmptyTarBytes = 1024;
 
 // Passes a sequence of blocks to a hasher, on a thread of its own.
 class HashStage {
@@ -103,6 +105,9 @@ class LayerLoader {
       return make_error(ErrorCode::corrupt,
                         concatenate("digest mismatch: the bytes have digest ", digest.to_string()));
     }
+    // A file system image, such as EROFS, begins with the zeros that end an empty archive.
+    if (!claims_tar_archive() && listing_.entries.empty() && summary_.stream_bytes > kEmptyTarBytes)
+      return make_media_type_error();
     summary_.diff_id = stream_hasher_.finish();
     return write_table();
   }
@@ -118,9 +123,28 @@ class LayerLoader {
     return thread;
   }
 
+  // A tar archive is accepted under any media type, because some tools misstate it. Other bytes
+  // count as damage only if the type claims such an archive.
+  [[nodiscard]] bool claims_tar_archive() const {
+    return request_.blob.media_type.empty() ||
+           registry::is_tar_layer_type(request_.blob.media_type);
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_media_type_error() const {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("the media type ", registry::quote_text(request_.blob.media_type),
+                                  " is not supported; a layer must be an unencrypted tar archive, "
+                                  "optionally compressed with gzip or zstd"));
+  }
+
   template <typename T>
   void run_stage(Stage stage, Channel<T>& channel) {
-    end_stage(catch_exceptions(std::bind_front(stage, this)), channel);
+    Status status = catch_exceptions(std::bind_front(stage, this));
+    if (stage != &LayerLoader::download_blob && has_error(status, ErrorCode::corrupt) &&
+        !claims_tar_archive()) {
+      status = make_media_type_error();
+    }
+    end_stage(status, channel);
   }
 
   // Keeps the first error, which is the cause of the others, and stops all stages after it.
