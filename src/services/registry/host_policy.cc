@@ -143,6 +143,10 @@ Result<std::vector<Endpoint>> list_endpoints(const ClientOptions& options,
   return endpoints;
 }
 
+bool has_host_table(const ClientOptions& options, const std::string& registry) {
+  return find_host_options(options, select_table_name(options, registry)) != nullptr;
+}
+
 Status check_url_permitted(const ClientOptions& options, const Endpoint& endpoint, const Url& url) {
   if (url.is_tls) return {};
   // A remote registry must not direct requests at the services on this machine's loopback.
@@ -166,9 +170,7 @@ bool is_any_address_permitted(const ClientOptions& options, const Endpoint& endp
          find_host_options(options, url.get_authority()) != nullptr ||
          find_host_options(options, url.get_authority_with_port()) != nullptr ||
          (!endpoint.descriptor_url &&
-          (endpoint.is_mirror ||
-           find_host_options(options, select_table_name(options, endpoint.credentials_host)) !=
-               nullptr));
+          (endpoint.is_mirror || has_host_table(options, endpoint.credentials_host)));
 }
 
 Result<TlsSettings> load_tls_settings(const ClientOptions& options, const Endpoint& endpoint,

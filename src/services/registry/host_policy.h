@@ -31,6 +31,9 @@ struct Endpoint {
     const ClientOptions& options, const std::string& registry,
     std::span<const std::string> descriptor_urls = {});
 
+// Whether the settings have a table for `registry`.
+[[nodiscard]] bool has_host_table(const ClientOptions& options, const std::string& registry);
+
 // Fails unless a request on behalf of `endpoint` may go to `url`: the endpoint itself, its token
 // server, a descriptor's URL or the target of a redirect.
 [[nodiscard]] Status check_url_permitted(const ClientOptions& options, const Endpoint& endpoint,
