@@ -170,7 +170,8 @@ TEST_P(MigrationTest, WaitsForTheProcessesOfTheOldVersion) {
     const FileDescriptor file(::open(path_.c_str(), O_RDWR | O_CLOEXEC));
     struct flock range = {.l_type = F_RDLCK, .l_start = (off_t{1} << 40) + 1, .l_len = 1};
     ASSERT_EQ(::fcntl(file.get(), F_OFD_SETLK, &range), 0);
-    EXPECT_THAT(Node::join({.location = {directory_}}), FailsWith(ErrorCode::conflict, "0.1.0"));
+    EXPECT_THAT(Node::join({.location = {directory_}}),
+                FailsWith(ErrorCode::conflict, "previous release"));
   }
   expect_unchanged_file();
   expect_migrated_pool();
