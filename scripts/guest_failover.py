@@ -115,6 +115,7 @@ class FailoverScenario(Scenario):
     def start_hosts(self) -> None:
         run_on_hosts([*self.hosts, self.observer], self.prepare_host)
         self.observer.run_script("mkdir /run/rackpool; ln -s /dev/dax0.0 /run/rackpool/pool")
+        self.first.run_script(f"{RACKPOOL} format --config /shared/node.toml")
         self.start_standby(self.first)
         run_on_hosts(self.hosts[1:], self.start_standby)
         run_on_hosts(self.hosts, self.start_node)

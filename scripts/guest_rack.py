@@ -48,8 +48,9 @@ class Scenario:
         run_on_hosts([*self.hosts, self.server, self.observer], Host.cache_programs)
         self.observer.run_script("mkdir /run/rackpool; ln -s /dev/dax0.0 /run/rackpool/pool")
         self.server.run_script(
-            f"{RACKPOOL} pool --detach --transport native --pool-file /dev/dax0.0 --nodes "
-            f"{2 * len(self.hosts)} --pool-size {pool_bytes}B {TIMING_OPTIONS}")
+            f"{RACKPOOL} format --pool-file /dev/dax0.0 --nodes {2 * len(self.hosts)} "
+            f"--pool-size {pool_bytes}B {TIMING_OPTIONS}; "
+            f"{RACKPOOL} pool --detach --transport native --pool-file /dev/dax0.0")
         run_on_hosts(self.hosts, Host.start_node)
         # The programs are cached now, so that they do not count as growth later.
         run_on_hosts(self.hosts, lambda host: host.run_script(

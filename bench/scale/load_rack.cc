@@ -31,9 +31,10 @@ void handle_interruptions() {
 TemporaryPool::TemporaryPool(const RackOptions& options) : is_tcp_(options.is_tcp) {
   PoolOptions pool = options.pool;
   pool.is_remote = options.is_tcp;
-  get_or_throw(options.is_sparse ? detail::Access::create_pool(directory_.get_path() / "pool", pool,
-                                                               {.empty_slot_word = 0})
-                                 : rack::create_memory_pool(directory_.get_path(), pool));
+  get_or_throw(options.is_sparse
+                   ? detail::Access::create_pool(directory_.get_path() / "pool", pool,
+                                                 {.empty_slot_word = 0, .is_sparse = true})
+                   : rack::create_memory_pool(directory_.get_path(), pool));
 }
 
 TemporaryPool::~TemporaryPool() {

@@ -207,16 +207,14 @@ TEST_F(IndexDamageTest, SparsePoolKeepsItsZeroSlots) {
   expect_consistent();
 }
 
-TEST_F(IndexDamageTest, PoolThatExceedsItsFileSystemHasSparseSegmentsButNoSparseIndex) {
-  const PoolOptions options{.pool_bytes = std::uint64_t{4} << 40, .index_capacity = 4096};
-  ASSERT_THAT(create_pool(directory_ / "pool", options), IsOk());
-  file_ = FileDescriptor(::open((directory_ / "pool").c_str(), O_RDWR | O_CLOEXEC));
-  layout_ =
-      get_or_throw(Layout::parse(get_or_throw(PoolFile::open(directory_ / "pool")).get_geometry()));
+TEST_F(IndexDamageTest, PoolIsFullyAllocatedOrRefused) {
+  const std::filesystem::path path = directory_ / "pool";
+  EXPECT_THAT(create_pool(path, {.pool_bytes = std::uint64_t{8} << 40, .index_capacity = 4096}),
+              FailsWith(ErrorCode::full));
+  ASSERT_THAT(create_pool(path, {.pool_bytes = 64 * kMebibyte}), IsOk());
   struct stat file_status{};
-  ASSERT_EQ(::fstat(file_.get(), &file_status), 0);
-  EXPECT_LE(file_status.st_blocks * 512, get_file_offset(layout_.data_begin) + 4 * kMebibyte);
-  EXPECT_THAT(read_index(), testing::Each(testing::Ne(0)));
+  ASSERT_EQ(::stat(path.c_str(), &file_status), 0);
+  EXPECT_GE(file_status.st_blocks * 512, file_status.st_size);
 }
 
 // Two buckets and three fingerprints, so that every operation meets the damaged slot. The parameter

@@ -19,7 +19,7 @@ class TemporaryPool {
   explicit TemporaryPool(const Geometry& geometry, const std::filesystem::path& parent =
                                                        std::filesystem::temp_directory_path())
       : directory_(parent) {
-    const Status status = create_pool_file(get_path(), geometry);
+    const Status status = create_pool_file(get_path(), geometry, {}, /*is_sparse=*/true);
     EXPECT_TRUE(status) << status.error().describe();
   }
 

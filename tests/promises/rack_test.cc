@@ -45,7 +45,7 @@ void RackTest::start_rack(std::uint32_t joined_count, PoolOptions options, bool 
     options.is_native = GetParam() == daemon::Transport::native;
     get_or_throw(detail::Access::create_pool(
         directory_ / (GetParam() == daemon::Transport::file ? "pool" : "memory"), options,
-        {.empty_slot_word = 0}));
+        {.empty_slot_word = 0, .is_sparse = true}));
   }
   if (GetParam() != daemon::Transport::file) {
     get_or_throw(rack::start_pool_process({directory_},

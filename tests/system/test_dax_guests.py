@@ -36,7 +36,9 @@ def test_failed_host_is_quarantined_until_the_operator_fences_it(tmp_path):
         second.run_command("sh", "-c", "ndctl disable-region all && ndctl enable-region all && "
                            f"until [ -e {DEVICE} ]; do sleep 0.1; done")
         start_pool = f"pool --detach --transport native --pool-file {DEVICE}"
-        run_rackpool(first, f"{start_pool} --nodes 2 --pool-size 64MiB --renew-deadline 5s")
+        run_rackpool(first, f"format --pool-file {DEVICE} --nodes 2 --pool-size 64MiB "
+                            "--renew-deadline 5s")
+        run_rackpool(first, start_pool)
         with pytest.raises(RuntimeError, match="another host may still serve"):
             run_rackpool(second, start_pool)
         for node, guest in enumerate((first, second)):

@@ -35,26 +35,16 @@ class DaxHost(Host):
         self.server.run_script(
             f"dd if=/dev/zero of=/dev/pmem1 bs=1M count={size_mib} oflag=direct status=none")
 
-    def try_start_new_pool(self):
-        """As a host that has never used the device. Returns False if that is not blank."""
-        try:
-            self.server.run_script(
-                f"rm -rf /run/rackpool; {RACKPOOL} pool --detach --transport native "
-                f"--pool-file /dev/dax0.0 --nodes 2 --pool-size 64MiB {TIMING_OPTIONS}")
-        except RuntimeError as error:
-            if "zero its first 2 MiB" not in str(error):
-                raise
-            return False
-        return True
+    def start_pool_process(self):
+        self.server.run_script(f"rm -rf /run/rackpool; {RACKPOOL} pool --detach --transport native "
+                               "--pool-file /dev/dax0.0")
 
     def format_device(self):
-        """Loses the pool, and overrides the marks of the node and of its keeper."""
+        """Loses the pool, and creates the next one on a host that has never used the device."""
         self.zero_device(80)
-        for _ in range(3):
-            self.zero_device(2)
-            if self.try_start_new_pool():
-                return
-        raise RuntimeError("the device was marked more than twice")
+        self.server.run_script(f"rm -rf /run/rackpool; {RACKPOOL} format --pool-file /dev/dax0.0 "
+                               f"--nodes 2 --pool-size 64MiB {TIMING_OPTIONS}")
+        self.start_pool_process()
 
     def kill_pool_process(self):
         self.server.run_script("kill -KILL $(pidof rackpool-pool) || true; "
@@ -239,26 +229,19 @@ def test_pipe_delays_neither_recovery_from_a_lost_pool_nor_down(host):
     assert host.read_job_file("down_pipe.log").startswith(FILE_DIGEST)
 
 
-def test_new_host_does_not_format_a_device_that_lost_its_pool(host):
+def test_new_host_puts_no_pool_behind_a_pipe_that_references_a_lost_one(host):
     host.start_node()
-    host.run_script(f"{RACKPOOL} mount --node 0 {host.image}")
+    host.splice_file_into_pipe("next_pipe")
     host.stop_node("KILL")
     host.kill_pool_process()
     host.zero_device(80)
     wait_until(lambda: " error" in host.run_script("dmsetup table"), TIMEOUT_S)
-    assert not host.try_start_new_pool()
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="Nothing can revoke a pipe's pages once an "
-                   "operator has given up the device.")
-def test_pipe_never_shows_the_next_pool(host):
-    host.start_node()
-    host.splice_file_into_pipe("next_pipe")
-    host.kill_pool_process()
-    host.format_device()
+    with pytest.raises(RuntimeError, match="rackpool format"):
+        host.start_pool_process()
     host.run_script("touch /run/next_pipe/read")
     host.wait_for_job("next_pipe")
-    assert host.read_job_file("next_pipe.log").startswith(FILE_DIGEST)
+    zeros_digest = hashlib.sha256(bytes(len(FILE_BYTES))).hexdigest()
+    assert host.read_job_file("next_pipe.log").startswith(zeros_digest)
 
 
 def test_fsdax_device_without_the_pool_header_gets_the_ordinary_mount(host):

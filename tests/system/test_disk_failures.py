@@ -6,12 +6,12 @@ import os
 import random
 import signal
 import subprocess
+import time
 
 import pytest
 
 from rack_driver import EXIT_CORRUPT, EXIT_OTHER, is_running, needs_root, wait_until
 from stored_files import Machine, zero_page
-from test_full_file_system import limit_free_space
 
 pytestmark = needs_root
 
@@ -42,7 +42,8 @@ class ThinDisk:
         image = self.store / "image"
         run_shell(f"mount -t tmpfs -o size=66m store {self.store} && truncate -s 64M {image} && "
                   f"mkfs.ext4 -q -m 0 -b 4096 -E lazy_itable_init=0,lazy_journal_init=0 {image} && "
-                  f"fallocate -l 64M {image} && mount -o loop {image} {self.mount_point}")
+                  f"fallocate -l 64M {image} && mount -o loop {image} {self.mount_point} && "
+                  f"fstrim {self.mount_point}")
 
     @contextlib.contextmanager
     def fail_writes(self):
@@ -106,8 +107,7 @@ def test_down_reports_lost_writes_and_restore_repeats_them(disk, create_rack, tm
                                                            event):
     pool_file = disk.mount_point / "pool"
     options = {"pool_file": pool_file, "transport": transport}
-    with limit_free_space(disk.mount_point):
-        rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
+    rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
     locked_pages = lock_cached_pages(pool_file)
     with disk.fail_writes():
         for key, value in VALUES.items():
@@ -148,8 +148,7 @@ def test_down_reports_lost_writes_and_restore_repeats_them(disk, create_rack, tm
 def test_file_is_refused_once_its_unwritten_pages_are_lost(disk, create_rack, transport):
     pool_file = disk.mount_point / "pool"
     options = {"pool_file": pool_file, "transport": transport}
-    with limit_free_space(disk.mount_point):
-        rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
+    rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
     with lock_cached_pages(pool_file):
         with disk.fail_writes():
             rack.put_value("key", VALUES["key-0"])
@@ -173,3 +172,20 @@ def test_export_to_a_device_that_fails_writes_fails(disk, make_rack):
         rack.expect_error(EXIT_OTHER, f"cannot write {device}", "export", device)
     finally:
         run_shell(f"losetup --detach {device}")
+
+
+def test_cleaning_on_a_full_disk_fences_no_erasing_node(disk, make_rack):
+    rack = make_rack(2, "32MiB", None, pool_file=disk.mount_point / "pool")
+    incarnation = rack.get_node_status(0)["incarnation"]
+    for index in range(30):
+        rack.put_value(f"key-{index}", bytes(200_000), node=1)
+    rack.run_command("leave", node=1)
+    fill_file_system(disk.mount_point / "filler")
+    # Each segment becomes 9/10 garbage, so node 0 copies its last value.
+    for index in range(30):
+        if index % 10 != 0:
+            rack.run_command("erase", f"key-{index}", check=False)
+    time.sleep(3)
+    status = rack.get_node_status(0)
+    (disk.mount_point / "filler").unlink()
+    assert (status["state"], status["incarnation"]) == ("live", incarnation)

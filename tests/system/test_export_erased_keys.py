@@ -76,17 +76,3 @@ def test_amendments_that_fit_in_memory_need_no_temporary_file(make_rack):
     assert get_key_count(target) == ACCOUNT_COUNT + 1
     with Ledger(target) as ledger:
         assert ledger.compute_total() == 1000 * ACCOUNT_COUNT + 1
-
-
-@pytest.mark.xfail(raises=AssertionError,
-                   reason="An export looks up only the keys of its amendments again.")
-def test_a_backup_restores_no_key_that_was_scanned_and_then_erased(make_rack):
-    source, target = make_rack(nodes=1), make_rack(nodes=1)
-    with Ledger(source) as ledger:
-        ledger.create_accounts()
-        export, head = start_blocked_export(source)
-        for name, _ in ledger.accounts[1:]:
-            erase_key(ledger, name)
-        stream = head + export.communicate()[0]
-    target.run_command("import", "-", input=stream)
-    assert get_key_count(target) == 1

@@ -1,14 +1,12 @@
 """A pool file whose file system fills up under running nodes."""
 
-import contextlib
 import errno
 import random
-import shutil
 import subprocess
 
 import pytest
 
-from rack_driver import EXIT_FULL, EXIT_NOT_FOUND, IS_SANITIZED, needs_root, wait_until
+from rack_driver import EXIT_FULL, IS_SANITIZED, needs_root
 
 MIB = 1 << 20
 
@@ -25,22 +23,6 @@ def fill_file_system(path):
         while True:
             file.write(bytes(MIB))
     assert error.value.errno == errno.ENOSPC
-
-
-@contextlib.contextmanager
-def limit_free_space(directory):
-    """Leaves 24 MiB free, so that a larger pool file is created with sparse segments."""
-    filler_bytes = shutil.disk_usage(directory).free - 24 * MIB
-    subprocess.run(["fallocate", "-l", str(filler_bytes), directory / "filler"], check=True)
-    yield
-    (directory / "filler").unlink()
-
-
-@needs_root
-def test_new_pool_file_takes_puts_on_a_full_tmpfs(file_system, make_rack):
-    rack = make_rack(1, "32MiB", pool_file=file_system / "pool")
-    fill_file_system(file_system / "filler")
-    rack.put_value("key", bytes(MIB))
 
 
 def test_new_pool_file_is_not_sparse(make_rack, tmp_path):
@@ -61,41 +43,21 @@ def test_pool_in_memory_is_refused_if_it_cannot_be_populated(create_rack):
 
 
 @needs_root
-@pytest.mark.parametrize("transport", ["file", "tcp"])
-def test_full_file_system_detaches_the_writer_and_loses_no_value(file_system, make_rack, transport):
-    with limit_free_space(file_system):
-        rack = make_rack(nodes=2, pool_size="32MiB", pool_file=file_system / "pool",
-                         transport=transport)
-    saved_value, later_value = (random.Random(seed).randbytes(MIB) for seed in range(2))
-    rack.put_value("saved", saved_value, node=0)
-    node_before = rack.get_node_status(1)
-
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_full_tmpfs_fails_no_put_and_fences_no_node(file_system, make_rack, transport):
+    rack = make_rack(2, "48MiB", None, pool_file=file_system / "pool", transport=transport)
+    incarnations = [rack.get_node_status(node)["incarnation"] for node in range(2)]
     fill_file_system(file_system / "filler")
-    result = rack.run_command("put", "refused", input=later_value, node=1, check=False)
-    assert result.returncode != 0
-
-    (file_system / "filler").unlink()
-    if transport == "tcp":
-        # The pool process has dropped its mapping, and serves nothing until it is restarted.
-        assert "its file system is full" in result.stderr
-        rack.run_command("fault", "kill", "--pool")
-        rack.run_command("fault", "restart", "--pool")
-    wait_until(lambda: rack.run_command("put", "later", input=later_value, node=1,
-                                        check=False).returncode == 0)
-    node_after = rack.get_node_status(1)
-    assert node_after["pid"] == node_before["pid"]
-    assert node_after["incarnation"] != node_before["incarnation"]
-    for node in range(2):
-        assert rack.get_value("saved", node=node) == saved_value
-        assert rack.get_value("later", node=node) == later_value
-        rack.expect_error(EXIT_NOT_FOUND, "", "get", "refused", node=node)
+    values = {f"key-{seed}": random.Random(seed).randbytes(MIB) for seed in range(12)}
+    for key, value in values.items():
+        rack.put_value(key, value, node=1)
+    assert all(rack.get_value(key) == value for key, value in values.items())
+    assert [rack.get_node_status(node)["incarnation"] for node in range(2)] == incarnations
     rack.run_command("check")
 
 
 @needs_root
-def test_index_that_exceeds_its_file_system_is_refused(file_system, create_rack):
-    rack = create_rack()
-    options = {"nodes": 1, "pool_size": "64GiB", "pool_file": file_system / "pool"}
-    rack.expect_error(EXIT_FULL, "lower index_capacity", "up", **options)
+def test_pool_that_exceeds_its_file_system_is_refused(file_system, create_rack):
+    create_rack().expect_error(EXIT_FULL, "has only 64", "up", nodes=1, pool_size="64MiB",
+                               pool_file=file_system / "pool")
     assert list(file_system.iterdir()) == []
-    rack.start_nodes(index_capacity=4096, **options).put_value("key", b"saved")

@@ -12,7 +12,6 @@ import test_missing_pool
 from rack_driver import EXIT_OTHER, IS_SANITIZED, RACKPOOL, Rack, needs_root, wait_until
 from stored_files import Machine
 from test_disk_failures import VALUES, ThinDisk, drop_cached_pages, lock_cached_pages, run_shell
-from test_full_file_system import limit_free_space
 from test_missing_pool import remove_shared_memory
 
 pytestmark = needs_root
@@ -161,8 +160,7 @@ def test_root_reports_and_repeats_the_failed_writes_of_a_users_pool_file(unprivi
         cleanup.callback(machine.close)
         rack = Rack(rack.directory, machine.program)
         cleanup.callback(rack.run_command, "down", check=False, reap_timeout=0)
-        with limit_free_space(disk.mount_point):
-            rack.start_nodes(1, "32MiB", None, pool_file=pool_file)
+        rack.start_nodes(1, "32MiB", None, pool_file=pool_file)
         with lock_cached_pages(pool_file):
             with disk.fail_writes():
                 for key, value in VALUES.items():

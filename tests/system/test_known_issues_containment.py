@@ -6,9 +6,8 @@ import signal
 import pytest
 
 from known_issue_fixtures import provide_clients  # noqa: F401
-from rack_driver import list_processes, needs_root
-from test_full_file_system import (  # noqa: F401
-    MIB, fill_file_system, limit_free_space, mount_small_file_system)
+from rack_driver import list_processes
+from test_full_file_system import MIB
 
 CLIENT_SOURCE = "containment.cc"
 
@@ -61,42 +60,6 @@ def test_application_rejoins_after_writer_failure_under_a_data_limit(make_rack, 
         pytest.skip("with protection keys, an application has no writer process")
     os.kill(writer_pids[0], signal.SIGKILL)
     assert client.read_line() == "ok"
-
-
-@needs_root
-def test_put_on_full_tmpfs_does_not_fence_an_idle_lock_holder(file_system, make_rack, start_client):
-    with limit_free_space(file_system):
-        rack = make_rack(1, "60MiB", None, pool_file=file_system / "pool")
-    client = start_client(rack, "put_after_end_of_input")
-    assert client.read_line() == "ready"
-    with rack.spawn_command("lock", "name", "--", "sh", "-c", "echo; cat; sleep 4") as holder:
-        assert holder.stdout.readline() == b"\n"
-        fill_file_system(file_system / "filler")
-        client.close_input()
-        put_result = client.read_line()
-        _, error_output = holder.communicate()
-    (file_system / "filler").unlink()
-    assert put_result != "ok"
-    assert holder.returncode == 0, error_output
-
-
-@needs_root
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="The pool process stops serving when it cannot allocate a page.")
-@pytest.mark.parametrize("transport", ["tcp", "native"])
-def test_put_on_full_tmpfs_does_not_stop_the_pool_process(file_system, make_rack, transport):
-    with limit_free_space(file_system):
-        rack = make_rack(2, "60MiB", None, pool_file=file_system / "pool", transport=transport)
-    with rack.spawn_command("lock", "name", "--", "sh", "-c", "echo; cat; sleep 4") as holder:
-        holder.stdout.readline()
-        fill_file_system(file_system / "filler")
-        for index in range(20):
-            result = rack.run_command("put", f"key{index}", input=bytes(MIB), node=1, check=False)
-            if result.returncode != 0:
-                break
-        _, error_output = holder.communicate()
-    (file_system / "filler").unlink()
-    assert holder.returncode == 0, error_output
 
 
 @pytest.mark.deadline

@@ -4,14 +4,12 @@ Only `expect_promise` raises the expected exception, so a failed set-up fails th
 """
 
 import subprocess
-import time
 
 from expected_failures import expect_promise, mark_known_issue
 from rack_driver import EXIT_CORRUPT, needs_root
 from stored_files import start_rack, take_token
 from test_disk_failures import (  # noqa: F401
     VALUES, fill_file_system, lock_cached_pages, mount_thin_disk)
-from test_full_file_system import limit_free_space
 from test_stored_files import create_machine_rack, extract_released_pool  # noqa: F401
 from test_stray_stores import LINE_BYTES, PoolFile
 
@@ -69,8 +67,7 @@ def test_released_pool_repeats_no_incarnation_after_a_loss_before_its_index(
 @mark_known_issue("No open description is left to report the error.", strict=False)
 def test_down_reports_a_native_write_error_that_another_program_saw(disk, create_rack):
     pool_file = disk.mount_point / "pool"
-    with limit_free_space(disk.mount_point):
-        rack = create_rack().start_nodes(1, "32MiB", None, pool_file=pool_file, transport="native")
+    rack = create_rack().start_nodes(1, "32MiB", None, pool_file=pool_file, transport="native")
     with lock_cached_pages(pool_file):
         with disk.fail_writes():
             for key, value in VALUES.items():
@@ -79,24 +76,3 @@ def test_down_reports_a_native_write_error_that_another_program_saw(disk, create
         kill_all_processes(rack)
         result = rack.run_command("down", check=False)
     expect_promise("failed writes" in result.stderr, f"down exited with {result.returncode}")
-
-
-@needs_root
-@mark_known_issue("On ext4, only the cleaner's store finds that no block is free.", strict=False)
-def test_cleaning_on_a_full_disk_fences_no_erasing_node(disk, make_rack):
-    with limit_free_space(disk.mount_point):
-        rack = make_rack(2, "32MiB", None, pool_file=disk.mount_point / "pool")
-    incarnation = rack.get_node_status(0)["incarnation"]
-    for index in range(30):
-        rack.put_value(f"key-{index}", bytes(200_000), node=1)
-    rack.run_command("leave", node=1)
-    fill_file_system(disk.mount_point / "filler")
-    # Each segment becomes 9/10 garbage, so node 0 copies its last value.
-    for index in range(30):
-        if index % 10 != 0:
-            rack.run_command("erase", f"key-{index}", check=False)
-    time.sleep(3)
-    status = rack.get_node_status(0)
-    (disk.mount_point / "filler").unlink()
-    expect_promise((status["state"], status["incarnation"]) == ("live", incarnation),
-                   f"node 0 was fenced: {rack.read_log(0)}")

@@ -93,20 +93,6 @@ def test_signal_to_both_lock_processes_reaches_the_command_once(make_rack):
     expect_promise(signal_count == 1, f"the command received {signal_count} signals")
 
 
-@mark_known_issue("Outside a unit, a changed node.id looks like a second node of the machine.")
-def test_changed_node_id_becomes_the_default_outside_a_unit(create_rack, tmp_path):
-    rack, config_path = create_rack(), tmp_path / "rackpool.toml"
-    rack.run_command("pool", "--detach", listen="127.0.0.1:0", nodes=2, pool_size="32MiB")
-    config_path.write_text("[node]\nid = 0\n")
-    rack.run_command("node", "--detach", config=config_path)
-    rack.run_command("leave")
-    config_path.write_text("[node]\nid = 1\n")
-    rack.run_command("node", "--detach", config=config_path)
-    rack.put_value("key", b"saved", node=1)
-    result = rack.run_command("get", "key", check=False)
-    expect_promise(result.stdout == b"saved", result.stderr)
-
-
 @pytest.mark.deadline
 @pytest.mark.skipif(IS_SANITIZED, reason="the client cannot load a sanitized library")
 @mark_known_issue("An ending thread waits for at most 3 s.", strict=False)

@@ -4,21 +4,13 @@ import os
 import signal
 import subprocess
 import sys
-from contextlib import closing, suppress
+from contextlib import suppress
 
 import pytest
 
 from container_fixtures import create_registry  # noqa: F401
-from rack_application import Application
-from rack_driver import BUILD_DIRECTORY, IS_SANITIZED, is_running
-from test_lock_command import get_supervisor_pid, start_holder
 from test_lock_supervision import (  # noqa: F401
     START_DAEMON, assert_dead_before_next_holder, read_pid)
-
-LIBRARY = BUILD_DIRECTORY / "lib/librackpool.so"
-
-requires_plain_library = pytest.mark.skipif(IS_SANITIZED,
-                                            reason="the client cannot load a sanitized library")
 
 
 def send_signal(pid, signal_number):
@@ -38,23 +30,6 @@ def test_untraced_descendants_die_with_both_lock_processes(make_rack, read_pid):
             holder.send_signal(signal_number)
             send_signal(supervisor_pid, signal_number)
         assert_dead_before_next_holder(rack, pid)
-
-
-@requires_plain_library
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Only `rackpool lock` waits for the extensions of an earlier pool.")
-def test_acquire_lock_waits_for_the_extensions_of_a_deleted_pool(create_rack):
-    old_rack, new_rack = create_rack().start_nodes(1, "16MiB"), create_rack()
-    with closing(Application(LIBRARY, new_rack)) as application:
-        holder, pid = start_holder(old_rack)
-        with holder:
-            # The holder does not notice the loss. Its command runs for the rest of the extension.
-            send_signal(get_supervisor_pid(holder), signal.SIGSTOP)
-            old_rack.inject_fault("kill", 0)
-            (old_rack.directory / "pool").resolve(strict=True).unlink()
-            new_rack.start_nodes(1, "16MiB")
-            assert [application.call("join"), application.call("open_session")] == ["ok", "ok"]
-            assert application.call("lock", "name") != "ok" or not is_running(pid)
 
 
 def test_signal_to_the_process_group_reaches_the_command_once(make_rack):

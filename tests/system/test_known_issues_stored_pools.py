@@ -11,7 +11,6 @@ import pytest
 from rack_driver import EXIT_CORRUPT, needs_root
 from stored_files import BOOT_ID_OFFSET, BOOT_ID_PATH, start_rack
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
-from test_full_file_system import limit_free_space
 from test_migration import ARCHIVE
 from test_stored_files import create_machine_rack, extract_released_pool  # noqa: F401
 from test_stray_stores import PoolFile
@@ -62,8 +61,7 @@ def test_released_sparse_pool_detects_lost_index_memory(make_rack, tmp_path):
                    reason="Only a stop or a fence asks the kernel for write-back errors.")
 def test_running_rack_reports_a_failed_write_back(disk, create_rack):
     pool_file = disk.mount_point / "pool"
-    with limit_free_space(disk.mount_point):
-        rack = create_rack().start_nodes(1, "32MiB", None, pool_file=pool_file)
+    rack = create_rack().start_nodes(1, "32MiB", None, pool_file=pool_file)
     with lock_cached_pages(pool_file):
         with disk.fail_writes():
             for key, value in VALUES.items():

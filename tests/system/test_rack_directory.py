@@ -303,3 +303,15 @@ def test_down_keeps_snapshots_whose_records_cannot_be_read(make_rack):
     (snapshots / "records").symlink_to("records")
     assert b"Kept containerd's snapshots" in rack.run_command("down", reap_timeout=0).stdout
     assert (snapshots / "data/1/fs/file").exists()
+
+
+def test_changed_node_id_becomes_the_default_outside_a_unit(create_rack, tmp_path):
+    rack, config_path = create_rack(), tmp_path / "rackpool.toml"
+    rack.run_command("pool", "--detach", listen="127.0.0.1:0", nodes=2, pool_size="32MiB")
+    config_path.write_text("[node]\nid = 0\n")
+    rack.run_command("node", "--detach", config=config_path)
+    rack.run_command("leave")
+    config_path.write_text("[node]\nid = 1\n")
+    rack.run_command("node", "--detach", config=config_path)
+    rack.put_value("key", b"saved", node=1)
+    assert rack.run_command("get", "key").stdout == b"saved"

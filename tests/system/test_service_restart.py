@@ -9,7 +9,6 @@ from rack_driver import (EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTOR
                          wait_until)
 from stored_files import Machine
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
-from test_full_file_system import limit_free_space
 
 UNIT_DIRECTORY = SOURCE_DIRECTORY / "packaging/systemd"
 UNIT = (UNIT_DIRECTORY / "rackpool.service").read_text()
@@ -118,8 +117,7 @@ def test_service_restarts_dead_processes_but_no_node_that_left(create_rack, tmp_
 def test_service_starts_after_a_disk_write_error(disk, create_rack, tmp_path):
     rack, settings, pool_file = create_rack(), tmp_path / "rackpool.toml", disk.mount_point / "pool"
     settings.write_text(f'[pool]\nsize = "32MiB"\nfile = "{pool_file}"\n')
-    with limit_free_space(disk.mount_point):
-        run_unit_commands(rack, r"ExecStart\w*", settings)
+    run_unit_commands(rack, r"ExecStart\w*", settings)
     with lock_cached_pages(pool_file):
         with disk.fail_writes():
             for key, value in VALUES.items():

@@ -10,7 +10,6 @@ import pytest
 from rack_driver import is_running, needs_root, wait_until
 from stored_files import BOOT_ID_OFFSET
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
-from test_full_file_system import limit_free_space
 from test_lost_pages import take_token
 from test_native_failover import is_serving
 from test_pool_witnesses import list_witnesses
@@ -89,8 +88,7 @@ def test_takeover_preserves_a_write_back_error(disk, create_rack, is_killed):
         rack.run_command("pool", "--detach", "--standby", pool_file=pool_file, nodes=1,
                          pool_size="32MiB")
 
-    with limit_free_space(disk.mount_point):
-        start_pool_process(server)
+    start_pool_process(server)
     if is_killed:
         start_pool_process(standby)
     node.run_command("node", "--detach", node=0, pool_file=pool_file)

@@ -146,9 +146,9 @@ class Fabric {
 // Creates a pool file with `geometry`, whose address space is zero apart from `fills`, of which a
 // later one overrides an earlier one. The file appears only once it is complete. For a native pool,
 // `path` may be a DAX device, whose segments keep their contents; it fails with `conflict` if that
-// holds data.
+// holds data. All of the file's blocks are allocated, unless a test sets `is_sparse`.
 [[nodiscard]] Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
-                                      std::span<const WordFill> fills = {});
+                                      std::span<const WordFill> fills = {}, bool is_sparse = false);
 
 // Connects to the pool at `location` through the back end that serves it.
 [[nodiscard]] Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location);

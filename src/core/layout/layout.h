@@ -68,6 +68,8 @@ struct FormatTuning {
   std::uint64_t empty_slot_word = kEmptySlotWord;
   // A native pool always has pins.
   bool has_pins = false;
+  // Allocates no block of the pool file in advance, so that the pool may exceed its file system.
+  bool is_sparse = false;
   bool has_lock_names = true;
 };
 

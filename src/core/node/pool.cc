@@ -170,22 +170,15 @@ Status detail::Access::create_pool(const std::filesystem::path& path, const Pool
   const std::uint64_t hash_seed = runtime.get_random();
   RACKPOOL_ASSIGN(geometry, plan_pool(options, pool_id, hash_seed, tuning));
   RACKPOOL_ASSIGN(layout, Layout::parse(geometry));
-  // The segments may exceed the file system. A hole in the index could not be told from lost
-  // memory.
-  const std::uint64_t required_bytes =
-      PoolFileLayout(geometry).get_position(layout.index.get_end_offset());
+  const std::uint64_t file_bytes = PoolFileLayout(geometry).file_bytes;
   std::error_code error;
   const auto space = std::filesystem::space(path.parent_path() / ".", error);
-  if (layout.index.empty_word != 0 && required_bytes > space.available &&
-      !is_character_file(path, error)) {
-    return make_error(
-        ErrorCode::full,
-        concatenate("the pool's index and control words need ", format_size(required_bytes),
-                    ", but the file system of ", path, " has only ", format_size(space.available),
-                    " available; lower index_capacity, which is ",
-                    layout.parameters.index_capacity));
+  if (!tuning.is_sparse && file_bytes > space.available && !is_character_file(path, error)) {
+    return make_error(ErrorCode::full, concatenate("the pool needs ", format_size(file_bytes),
+                                                   ", but the file system of ", path, " has only ",
+                                                   format_size(space.available), " available"));
   }
-  return create_pool_file(path, geometry, make_initial_fills(layout));
+  return create_pool_file(path, geometry, make_initial_fills(layout), tuning.is_sparse);
 }
 
 Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options) {

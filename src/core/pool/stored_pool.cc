@@ -10,7 +10,6 @@
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
-#include "core/fabric/pool_file/formatting_claim.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/pool_file/progress_witness.h"
 #include "core/index/slot.h"
@@ -94,10 +93,6 @@ bool has_pool_header(const std::filesystem::path& path) { return PoolFile::has_m
 Result<std::uint64_t> read_pool_id(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
   return file.get_geometry().pool_id;
-}
-
-Status block_formatting(const std::filesystem::path& path) {
-  return FormattingClaim::block_device(path);
 }
 
 void write_back_pool(const std::filesystem::path& path) {

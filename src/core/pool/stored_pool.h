@@ -15,10 +15,6 @@ namespace rackpool {
 // Fails unless `path` has the header of a pool in the current format.
 [[nodiscard]] Result<std::uint64_t> read_pool_id(const std::filesystem::path& path);
 
-// For a DAX device that has lost a pool which hosts may still map. No host formats it afterwards,
-// until its start is zeroed.
-[[nodiscard]] Status block_formatting(const std::filesystem::path& path);
-
 // Writes the dirty pages of a pool file that may be in use, so that its last writer exits quickly.
 // After a failure, `synchronise_unused_pool` fails.
 void write_back_pool(const std::filesystem::path& path);

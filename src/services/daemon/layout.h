@@ -19,6 +19,10 @@ struct ProcessLayout {
   [[nodiscard]] std::filesystem::path get_log_file() const { return directory / "process.log"; }
   // A symbolic link whose target is the name of the systemd unit that runs the process.
   [[nodiscard]] std::filesystem::path get_unit_link() const { return directory / "process.unit"; }
+  // A symbolic link to the --config file whose `node.id` started the node.
+  [[nodiscard]] std::filesystem::path get_config_link() const {
+    return directory / "process.config";
+  }
   [[nodiscard]] std::filesystem::path get_settings_file() const {
     return directory / "settings.toml";
   }
@@ -48,6 +52,7 @@ struct ProcessLayout {
   [[nodiscard]] std::vector<std::filesystem::path> list_owned_paths() const {
     return {get_log_file(),
             get_unit_link(),
+            get_config_link(),
             get_settings_file(),
             get_control_socket(),
             get_snapshotter_socket(),

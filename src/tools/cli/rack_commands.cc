@@ -8,6 +8,7 @@
 #include "services/daemon/pool_status.h"
 #include "tools/cli/settings_options.h"
 #include "tools/rack/launcher.h"
+#include "tools/rack/pool_selection.h"
 #include "tools/rack/teardown.h"
 
 namespace rackpool::cli {
@@ -96,15 +97,34 @@ class ProcessCommand : public Command {
     RACKPOOL_ASSIGN(settings, settings_.load_settings());
     if (options.has_explicit_node) settings.node_id = static_cast<std::uint32_t>(options.node_id);
     const auto mode = is_detached_ ? rack::StartMode::detached : rack::StartMode::foreground;
+    const std::string id_file = options.has_explicit_node ? "" : settings_.get_settings_file();
     RACKPOOL_TRY(kScope == daemon::kPoolScope
                      ? rack::start_pool_process({options.rack_directory}, settings, mode)
-                     : rack::start_node({options.rack_directory}, settings, mode));
+                     : rack::start_node({options.rack_directory}, settings, mode, id_file));
     return 0;
   }
 
  private:
   SettingsOptions settings_;
   bool is_detached_ = false;
+};
+
+class FormatCommand : public Command {
+ public:
+  void add_options(CLI::App& parser) override {
+    settings_.add_options(parser, daemon::kPoolScope);
+    parser.footer("No container on any host may still map an earlier pool of the device.");
+  }
+
+  Result<int> run_command(const GlobalOptions& options) override {
+    RACKPOOL_ASSIGN(settings, settings_.load_settings());
+    RACKPOOL_TRY(rack::format_device({options.rack_directory}, settings));
+    std::cout << "Formatted " << settings.pool_file.native() << '\n';
+    return 0;
+  }
+
+ private:
+  SettingsOptions settings_;
 };
 
 class LeaveCommand : public Command {
@@ -156,6 +176,8 @@ const CommandRegistration<ProcessCommand<daemon::kPoolScope>> pool_registration(
     "pool", CommandGroup::rack, "Run only the pool process, for nodes on other machines");
 const CommandRegistration<ProcessCommand<daemon::kNodeScope>> node_registration(
     "node", CommandGroup::rack, "Run only one node, which joins an existing pool");
+const CommandRegistration<FormatCommand> format_registration("format", CommandGroup::rack,
+                                                             "Create a pool on a blank DAX device");
 const CommandRegistration<LeaveCommand> leave_registration(
     "leave", CommandGroup::rack, "Stop one node without delaying the others");
 const CommandRegistration<SyncCommand> sync_registration(

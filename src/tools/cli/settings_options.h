@@ -13,6 +13,8 @@ class SettingsOptions {
  public:
   void add_options(CLI::App& parser, daemon::SettingScope scope);
   [[nodiscard]] Result<daemon::Settings> load_settings() const;
+  // Empty without --config.
+  [[nodiscard]] const std::string& get_settings_file() const { return settings_file_; }
   // Connects to the pool that --pool-address names, or else to the rack's pool.
   [[nodiscard]] Result<Inspector> open_inspector(const GlobalOptions& options) const;
   // Joins that pool as an application.

@@ -272,7 +272,7 @@ Status launch_pool_process(RackChange& change, Settings settings, StartMode mode
 }
 
 Status launch_node(RackChange& change, const Settings& settings, StartMode mode,
-                   const std::optional<PoolStatus>& remote_status) {
+                   const std::optional<PoolStatus>& remote_status, const fs::path& id_file) {
   const RackLayout& rack = change.get_rack();
   const NodeId node_id{settings.node_id};
   RACKPOOL_TRY(check_not_running(rack.get_node(node_id), describe_node(node_id)));
@@ -281,7 +281,9 @@ Status launch_node(RackChange& change, const Settings& settings, StartMode mode,
   if (settings.pool_address.empty() && settings.pool_file.empty())
     RACKPOOL_TRY(change.load_kept_pool());
   RACKPOOL_TRY(change.create_process_files(rack.get_node(node_id), settings));
-  if (mode == StartMode::detached) return spawn_nodes(rack, {&node_id, 1});
+  if (mode == StartMode::detached)
+    return spawn_nodes(rack, {&node_id, 1}).map([&] { record_id_file(rack, node_id, id_file); });
+  record_id_file(rack, node_id, id_file);
   return replace_this_process(rack.get_node(node_id), make_node_arguments(rack, node_id));
 }
 
@@ -415,13 +417,14 @@ Status start_pool_process(const RackLayout& rack, Settings settings, StartMode m
       rack, [&](RackChange& change) { return launch_pool_process(change, settings, mode); });
 }
 
-Status start_node(const RackLayout& rack, const Settings& settings, StartMode mode) {
+Status start_node(const RackLayout& rack, const Settings& settings, StartMode mode,
+                  const fs::path& id_file) {
   // Outside the lock, because a silent pool process delays it by seconds.
   Result<std::optional<PoolStatus>> remote_status;
   if (!settings.pool_address.empty()) remote_status = check_node_settings(rack, settings);
   RACKPOOL_TRY(remote_status);
   return change_rack(rack, [&](RackChange& change) {
-    return launch_node(change, settings, mode, *remote_status);
+    return launch_node(change, settings, mode, *remote_status, id_file);
   });
 }
 

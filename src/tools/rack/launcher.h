@@ -36,8 +36,8 @@ enum class StartMode {
 [[nodiscard]] Status start_pool_process(const daemon::RackLayout& rack, daemon::Settings settings,
                                         StartMode mode);
 // Starts only the node `settings.node_id`, which joins the pool at `settings.pool_address` or, if
-// that is empty, the rack's pool.
+// that is empty, the rack's pool. `id_file` is the settings file that the id was read from, if any.
 [[nodiscard]] Status start_node(const daemon::RackLayout& rack, const daemon::Settings& settings,
-                                StartMode mode);
+                                StartMode mode, const std::filesystem::path& id_file = {});
 
 }  // namespace rackpool::rack

@@ -131,7 +131,9 @@ Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
   RACKPOOL_ASSIGN(file_bytes, compute_pool_file_bytes(options));
   RACKPOOL_TRY(check_free_memory(path, file_bytes));
   RACKPOOL_TRY(create_pool(path, options));
-  return populate_pool(path);
+  Status status = populate_pool(path);
+  if (!status) ::unlink(path.c_str());
+  return status;
 }
 
 Status create_pool_behind_link(const fs::path& rack_directory, const PoolOptions& options) {
@@ -207,22 +209,11 @@ Status create_memory_pool(const fs::path& rack_directory, const PoolOptions& opt
   return status;
 }
 
-Status allocate_pool_file(const fs::path& path) {
-  // For the progress witness, and for a rack directory on the same file system.
-  constexpr std::uint64_t kReservedBytes = std::uint64_t{16} << 20;
-  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
-  struct stat status = {};
+Status create_populated_pool(const fs::path& path, const PoolOptions& options) {
   struct statfs file_system = {};
-  if (::fstat(file.get(), &status) != 0 || ::fstatfs(file.get(), &file_system) != 0)
-    return make_system_error(concatenate("cannot open ", path.native()));
-  const std::uint64_t required_bytes =
-      std::max<off_t>(status.st_size - status.st_blocks * 512, 0) + kReservedBytes;
-  if (required_bytes > file_system.f_bavail * file_system.f_frsize) return {};
-  if (file_system.f_type == TMPFS_MAGIC)
-    return required_bytes <= get_available_memory_bytes() ? populate_pool(path) : Status{};
-  if (TEMP_FAILURE_RETRY(::fallocate(file.get(), 0, 0, status.st_size)) == 0 || errno == EOPNOTSUPP)
-    return {};
-  return make_system_error(concatenate("cannot allocate the pool's ", format_size(status.st_size)));
+  const bool is_in_memory = ::statfs((path.parent_path() / ".").c_str(), &file_system) == 0 &&
+                            file_system.f_type == TMPFS_MAGIC;
+  return is_in_memory ? create_checked_pool(path, options) : create_pool(path, options);
 }
 
 bool has_memory_pool_link(const fs::path& rack_directory) {

@@ -16,9 +16,9 @@ namespace rackpool::rack {
 [[nodiscard]] Status create_memory_pool(const std::filesystem::path& rack_directory,
                                         const PoolOptions& options);
 
-// Allocates the segments of the new pool file at `path`. They stay sparse if they exceed the free
-// space or, on tmpfs, the available memory, and on a file system without fallocate.
-[[nodiscard]] Status allocate_pool_file(const std::filesystem::path& path);
+// As `create_pool`. On tmpfs it also checks the available memory, and faults every page in.
+[[nodiscard]] Status create_populated_pool(const std::filesystem::path& path,
+                                           const PoolOptions& options);
 
 // Whether `rack_directory`/pool is a link of create_memory_pool. Its target may be gone.
 [[nodiscard]] bool has_memory_pool_link(const std::filesystem::path& rack_directory);

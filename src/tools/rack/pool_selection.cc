@@ -95,7 +95,7 @@ Status check_can_replace_pool(const RackLayout& rack, const fs::path& lost_file)
 }
 
 // A service can start before its device exists or its file system is mounted. A new pool would lack
-// the saved values, and containers on any host may still map a device.
+// the saved values.
 Status check_can_create_pool(const RackLayout& rack, const fs::path& path) {
   if (is_missing(path) && is_below(path, "/dev/") && !is_below(path, "/dev/shm/"))
     return make_error(ErrorCode::not_found, concatenate("device ", path, " is missing"));
@@ -107,15 +107,6 @@ Status check_can_create_pool(const RackLayout& rack, const fs::path& path) {
   }
   if (is_missing(used_file) && is_pool_file_volatile(rack))
     return check_can_replace_pool(rack, used_file);
-  if (!is_missing(path)) {
-    // A host without this record cannot tell the device from a new one.
-    if (is_same_file(used_file, path)) RACKPOOL_TRY(block_formatting(path));
-    return make_error(
-        ErrorCode::corrupt,
-        concatenate("device ", path, " has lost its pool, and is not formatted again ",
-                    "while hosts may map it; run 'rackpool down' on every host, and then ",
-                    "zero its first 2 MiB"));
-  }
   return make_error(ErrorCode::not_found,
                     concatenate("pool file ", path.empty() ? used_file : path,
                                 " is missing, although this rack has used ", used_file,
@@ -149,15 +140,11 @@ Status provide_pool_file(RackChange& change, const fs::path& path, const PoolOpt
                                   "values and run 'rackpool down', or omit the setting"));
   }
   RACKPOOL_TRY(check_can_publish_pool_file(rack, path));
-  const bool is_blank_device =
-      options.is_native && fs::is_character_file(path) && !has_pool_header(path);
-  if (!is_blank_device && !is_missing(path)) return {};
+  if (!is_missing(path)) return {};
   RACKPOOL_TRY(check_can_create_pool(rack, path));
   // The link has no target here, and may be `path` itself.
   if (is_missing(link)) RACKPOOL_TRY(remove_memory_pool(rack.directory));
-  const Status status = change.create_pool_file(path, options);
-  // Another host is formatting the device, or it holds data. Opening it reports either.
-  return is_blank_device && has_error(status, ErrorCode::conflict) ? Status{} : status;
+  return change.create_pool_file(path, options);
 }
 
 // A pool process would convert the file too, but a large index takes longer than its start may.
@@ -189,6 +176,29 @@ Result<PoolOptions> provide_pool(RackChange& change, const Settings& settings) {
   }
   if (is_missing(rack.directory / "pool")) RACKPOOL_TRY(create_pool_in_memory(change, options));
   return validate_pool_file(rack.directory / "pool");
+}
+
+Status format_device(const RackLayout& rack, const Settings& settings) {
+  const fs::path& path = settings.pool_file;
+  if (!path.empty() && is_missing(path))
+    return make_error(ErrorCode::not_found, concatenate("device ", path, " is missing"));
+  if (!fs::is_character_file(path)) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("--pool-file (pool.file) is ", path,
+                                  ", but must be a DAX device;"
+                                  " 'rackpool up' and 'rackpool pool' create any other pool"));
+  }
+  if (has_pool_header(path))
+    return make_error(ErrorCode::conflict, concatenate("device ", path, " already holds a pool"));
+  if (is_same_file(get_published_pool_file(rack), path)) {
+    return make_error(ErrorCode::conflict,
+                      concatenate("device ", path,
+                                  " has lost its pool, which containers may still "
+                                  "map; first run 'rackpool down' on every host"));
+  }
+  PoolOptions options = settings.pool;
+  options.is_native = true;
+  return create_pool(path, options);
 }
 
 Status publish_pool(const RackLayout& rack, const Settings& settings) {

@@ -15,6 +15,10 @@ namespace rackpool::rack {
 // missing. It does not publish a pool file.
 [[nodiscard]] Result<PoolOptions> provide_pool(RackChange& change,
                                                const daemon::Settings& settings);
+// For `format`, which alone creates a pool on the DAX device `settings.pool_file`. Fails with
+// `conflict` if the device's first 2 MiB are not zero, or if `rack` still names it.
+[[nodiscard]] Status format_device(const daemon::RackLayout& rack,
+                                   const daemon::Settings& settings);
 // Whether `settings` select the pool that `rack` names.
 [[nodiscard]] bool is_current_pool(const daemon::RackLayout& rack,
                                    const daemon::Settings& settings);

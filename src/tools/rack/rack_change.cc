@@ -67,10 +67,9 @@ Status RackChange::load_kept_pool() {
 }
 
 Status RackChange::create_pool_file(const fs::path& path, const PoolOptions& options) {
-  RACKPOOL_TRY(create_pool(path, options));
-  if (!fs::is_regular_file(path)) return {};
+  RACKPOOL_TRY(create_populated_pool(path, options));
   created_file_ = path;
-  return allocate_pool_file(path);
+  return {};
 }
 
 Status RackChange::create_process_files(const daemon::ProcessLayout& process,

@@ -29,7 +29,7 @@ class RackChange {
   [[nodiscard]] Status create_memory_pool(const PoolOptions& options);
   // Moves a pool that `down --keep-pool` has put on the disk back to memory, unless it is in use.
   [[nodiscard]] Status load_kept_pool();
-  // `path` is missing, or a blank device.
+  // `path` is missing.
   [[nodiscard]] Status create_pool_file(const std::filesystem::path& path,
                                         const PoolOptions& options);
   // `process` must not be running.

@@ -45,6 +45,24 @@ void remove_unit_record(const daemon::ProcessLayout& layout) {
   ::unlink(layout.get_unit_link().c_str());
 }
 
+void record_id_file(const daemon::RackLayout& rack, NodeId node_id,
+                    const std::filesystem::path& id_file) {
+  const std::filesystem::path link = rack.get_node(node_id).get_config_link();
+  ::unlink(link.c_str());
+  if (id_file.empty()) return;
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::absolute(id_file, error).lexically_normal();
+  for (const NodeId sibling_id : list_local_nodes(rack)) {
+    const daemon::ProcessLayout sibling = rack.get_node(sibling_id);
+    if (std::filesystem::read_symlink(sibling.get_config_link(), error) == target &&
+        !find_process_id(sibling)) {
+      retire_process(sibling);
+    }
+  }
+  // A full disk must not prevent the start.
+  std::filesystem::create_symlink(target, link, error);
+}
+
 std::vector<NodeId> list_current_nodes(const daemon::RackLayout& rack) {
   std::vector<NodeId> node_ids = list_local_nodes(rack);
   const auto is_retired = [&](NodeId id) { return is_process_retired(rack.get_node(id)); };

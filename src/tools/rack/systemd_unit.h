@@ -15,7 +15,12 @@ void record_unit(const daemon::ProcessLayout& layout);
 // For a start outside any unit.
 void remove_unit_record(const daemon::ProcessLayout& layout);
 
-// The local nodes without a unit's former ids, unless only those exist.
+// Records that `node_id` is the `node.id` of `id_file`, which may be empty. Each stopped node that
+// had its id from the same file becomes a former id.
+void record_id_file(const daemon::RackLayout& rack, NodeId node_id,
+                    const std::filesystem::path& id_file);
+
+// The local nodes without the former ids of a unit or a settings file, unless only those exist.
 [[nodiscard]] std::vector<NodeId> list_current_nodes(const daemon::RackLayout& rack);
 
 // Whether a unit made the last start of the process of `layout`.

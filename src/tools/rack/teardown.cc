@@ -179,11 +179,15 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   for (const NodeId node_id : pinning_ids) RACKPOOL_TRY(start_layer_monitor(rack, node_id));
   // After the nodes, so that containerd can start no replacement.
   mount::kill_containerd_containers(select_all_containers(rack));
+  // A read-only file system fails the removal of each mount point, but not its unmount.
+  Status removal;
   for (const ProcessLayout& node : nodes) {
     mount::kill_containers(node.get_containers_directory());
-    RACKPOOL_TRY(mount::remove_mount(node.get_mount_directory()));
+    if (Status status = mount::remove_mount(node.get_mount_directory()); removal)
+      removal = std::move(status);
   }
   RACKPOOL_TRY(detach_rack_mounts(rack));
+  RACKPOOL_TRY(removal);
   for (const ProcessLayout& node : nodes) {
     RACKPOOL_TRY(mount::remove_containers(node.get_containers_directory()));
   }

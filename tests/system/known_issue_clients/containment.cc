@@ -159,17 +159,6 @@ void rejoin_after_fence(const Arguments& arguments) {
   print_result(application.node.open_session(10s));
 }
 
-void put_after_end_of_input(const Arguments&) {
-  Application application;
-  const std::string small_value(3000, 'v'), large_value(100'000, 'v');
-  for (const std::string& name : make_names(100))
-    require_value(application.session.put({"default", name}, to_bytes(small_value)));
-  print_line("ready");
-  wait_for_end_of_input();
-  print_result(application.session.put({"default", "large"}, to_bytes(large_value)));
-  pause();
-}
-
 std::vector<Write> make_writes(std::string_view tenant, const std::vector<std::string>& names) {
   std::vector<Write> writes;
   for (const std::string& name : names) writes.push_back({{tenant, name}, to_bytes("v")});
@@ -227,7 +216,6 @@ int main(int argument_count, char** words) {
                 {"put_in_sections_at_quota", put_in_sections_at_quota},
                 {"allocate_after_leave", allocate_after_leave},
                 {"rejoin_after_fence", rejoin_after_fence},
-                {"put_after_end_of_input", put_after_end_of_input},
                 {"publish_contended_keys", publish_contended_keys},
                 {"overwrite_contended_keys", overwrite_contended_keys},
                 {"measure_blocked_time", measure_blocked_time}});

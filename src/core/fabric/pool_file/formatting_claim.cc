@@ -21,8 +21,7 @@ constexpr std::uint64_t kCandidatePosition = kGatePosition - kLineBytes;
 constexpr std::uint64_t kContenderPosition = kCandidatePosition - kLineBytes;
 constexpr std::uint64_t kOwnerPosition = kContenderPosition - kLineBytes;
 
-// Far longer than a caller takes from finding the device empty to its first store, and than a
-// running host takes to notice the loss of its pool and call `block_device`.
+// Far longer than a caller takes from finding the device empty to its first store.
 constexpr Duration kContentionDelay = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -40,19 +39,6 @@ Result<FormattingClaim> FormattingClaim::open(const std::filesystem::path& path,
   FormattingClaim claim(device, XXH3_64bits(identity.data(), identity.size()) | 1);
   claim.exchange_recorded_token(path);
   return claim;
-}
-
-Status FormattingClaim::block_device(const std::filesystem::path& path) {
-  const auto file = ProcessLocalDescriptor::open(path, O_RDWR);
-  if (!file) return make_system_error(concatenate("cannot open ", path));
-  RACKPOOL_ASSIGN(device, DaxDevice::open(path, file.get()));
-  using HeaderBytes = std::array<std::byte, kOwnerPosition>;
-  HeaderBytes header{};
-  if (device.read_bytes(0, header) &&
-      (header != HeaderBytes{} || FormattingClaim(device, 0).store_word(kGatePosition, 1))) {
-    return {};
-  }
-  return make_system_error(concatenate("cannot map ", path));
 }
 
 // The record's lock proves that its writer is gone. A token is inherited only while it owns the

@@ -13,10 +13,6 @@ class FormattingClaim {
   [[nodiscard]] static Result<FormattingClaim> open(const std::filesystem::path& path,
                                                     const DaxDevice& device, int descriptor);
 
-  // Makes `try_acquire` fail on every host until the device is zeroed, unless `path` has a header.
-  // It does not affect a pool that is being formatted, or has been since the check of the header.
-  [[nodiscard]] static Status block_device(const std::filesystem::path& path);
-
   // Succeeds at most once on any host, until the device is zeroed.
   [[nodiscard]] bool try_acquire() const;
   // Whether a process of this host has acquired the claim, in any boot, and not released it.

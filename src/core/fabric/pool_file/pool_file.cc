@@ -74,21 +74,15 @@ Status write_words(const Storage& storage, std::uint64_t begin, std::uint64_t si
   return {};
 }
 
-Status size_file(int descriptor, const PoolFileLayout& layout, std::span<const WordFill> fills) {
-  if (ftruncate(descriptor, static_cast<off_t>(layout.file_bytes)) != 0) {
-    return make_system_error(
-        concatenate("cannot size the pool file to ", layout.file_bytes, " bytes"));
+Status size_file(int descriptor, std::uint64_t file_bytes, bool is_sparse) {
+  const auto size = static_cast<off_t>(file_bytes);
+  if (ftruncate(descriptor, size) != 0)
+    return make_system_error(concatenate("cannot size the pool file to ", file_bytes, " bytes"));
+  if (is_sparse) return {};
+  while ((errno = posix_fallocate(descriptor, 0, size)) == EINTR) {
   }
-  if (fills.empty() || fills.front().bytes == 0) return {};
-  const WordFill& fill = fills.front();
-  // The words up to the end of the index come too, so that a node can join and read on a full file
-  // system. Some kernels choose a page's size by the call that allocates it, so whole ones come
-  // first.
-  const std::uint64_t end = std::min(
-      round_up(layout.get_position(fill.offset) + fill.bytes, kHugePageBytes), layout.trailer);
-  errno = posix_fallocate(descriptor, 0, static_cast<off_t>(end));
   if (errno == 0) return {};
-  return make_system_error(concatenate("cannot initialise ", fill.bytes, " bytes of the pool"));
+  return make_system_error(concatenate("cannot allocate the pool's ", file_bytes, " bytes"));
 }
 
 // Zeroes all before the segments, if the device is large enough and does not start with data.
@@ -196,9 +190,8 @@ std::string find_header_problem(const Storage& storage, std::uint64_t format_ver
   if (file_bytes == 0) return "is empty: it was truncated or its memory was lost";
   if (header.magic == 0 && is_header_whole && header.checksum == 0) {
     return concatenate("has a zeroed header: its memory was lost, or it was never formatted",
-                       storage.device ? " completely. If no host is formatting it, run 'rackpool "
-                                        "down' on every host, zero its first 2 MiB and start the "
-                                        "pool process"
+                       storage.device ? " completely. Run 'rackpool down' on every host, and then "
+                                        "'rackpool format' on one"
                                       : "");
   }
   if (header.magic != PoolHeader::kMagic) return "is not a RackPool pool (wrong magic number)";
@@ -246,7 +239,7 @@ tl::unexpected<Error> make_restorable_error(const std::filesystem::path& path,
 }
 
 Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
-                        std::span<const WordFill> fills) {
+                        std::span<const WordFill> fills, bool is_sparse) {
   RACKPOOL_TRY(validate_geometry(geometry));
   if (std::error_code error; geometry.is_native != 0 && is_character_file(path, error)) {
     const auto device = ProcessLocalDescriptor::open(path, O_RDWR);
@@ -261,9 +254,10 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
   const std::filesystem::path temporary_path = is_named ? prepare_temporary_path(path) : "";
   if (is_named) file = ProcessLocalDescriptor::open(temporary_path, O_RDWR | O_CREAT | O_EXCL);
   if (!file) return make_system_error(concatenate("cannot create pool file ", path));
-  Status status = size_file(file.get(), PoolFileLayout(geometry), fills).and_then([&] {
-    return format_storage({file.get()}, geometry, fills);
-  });
+  Status status =
+      size_file(file.get(), PoolFileLayout(geometry).file_bytes, is_sparse).and_then([&] {
+        return format_storage({file.get()}, geometry, fills);
+      });
   if (status) {
     status =
         is_named ? link_named_file(file.get(), temporary_path, path) : link_file(file.get(), path);

@@ -16,7 +16,6 @@
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 #include "core/fabric/native/device_alias.h"
-#include "core/pool/stored_pool.h"
 #include "services/mount/layers/device_mapper.h"
 #include "services/mount/layers/mount_layout.h"
 
@@ -183,7 +182,6 @@ Status PoolLossMonitor::revoke_lost_devices(const fs::path& pool_device) {
   if (pool_id == checked_pool_ids_.at(pool_device)) return {};
   // Nothing here can revoke the pages of a pipe or of a frozen host.
   Status status;
-  if (pool_id == 0 && checked_pool_ids_.at(pool_device)) status = block_formatting(pool_device);
   RACKPOOL_ASSIGN(mapper, DeviceMapper::open_all());
   RACKPOOL_ASSIGN(names, mapper.list_devices());
   std::size_t revoked_count = 0;
