@@ -1,12 +1,11 @@
 // What a node keeps on its disk, and the lists of images.
 #include <fstream>
-#include <nlohmann/json.hpp>
 
 #include "core/base/errors.h"
 #include "image/store_fixture.h"
 #include "services/image/pull/layer_provider.h"
-#include "services/image/pull/outdated_tables.h"
 #include "services/registry/base64.h"
+#include "support/manual_clock.h"
 
 namespace rackpool::image::testing {
 namespace {
@@ -35,11 +34,20 @@ class CatalogTest : public StoreFixture {
   }
 
   [[nodiscard]] bool is_password_on_disk(const std::string& password) const {
-    const std::filesystem::directory_iterator files(directory_ / "0/records");
+    const std::filesystem::directory_iterator files(directory_ / "0");
     return std::any_of(begin(files), end(files), [&](const auto& file) {
-      return concatenate(std::ifstream(file.path()).rdbuf())
-                 .find(registry::encode_base64("user:" + password)) != std::string::npos;
+      return file.is_regular_file() &&
+             concatenate(std::ifstream(file.path()).rdbuf())
+                     .find(registry::encode_base64("user:" + password)) != std::string::npos;
     });
+  }
+
+  // Runs `sql` on the database of store 0 while that is closed.
+  void edit_database(const char* sql) {
+    stores_[0].reset();
+    ASSERT_THAT(Database::open(directory_ / "0/records.db", std::array{""}).value()->execute(sql),
+                IsOk());
+    restart_store(0);
   }
 
   registry::Reference push_version(const std::string& repository, int version) {
@@ -80,7 +88,7 @@ TEST_F(CatalogTest, PullThatEndsLateReplacesNeitherNewerCredentialsNorANewerVers
   ASSERT_THAT(get_store().pull(late_request), IsOk());
   ASSERT_EQ(new_chain_id, base_.diff_id);
   EXPECT_FALSE(is_password_on_disk("revoked"));
-  EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 1; }));
+  EXPECT_TRUE(wait_until([&] { return count_records(0) == 1; }));
   const Result<Chain> chain = get_store().open_chain("a", base_.diff_id);
   ASSERT_THAT(chain, IsOk());
   evict_all_pages();
@@ -96,14 +104,14 @@ TEST_F(CatalogTest, UnusedVersionsOfAMovingTagAreDeleted) {
   for (int version = 2; version < 20; ++version) {
     ASSERT_THAT(get_store().pull({"a", push_version("app", version)}), IsOk());
   }
-  EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 3; }));
+  EXPECT_TRUE(wait_until([&] { return count_records(0) == 3; }));
   EXPECT_THAT(get_store().open_chain("a", unopened_image->chain_id), IsOk());
   evict_all_pages();
   EXPECT_THAT(verify_refetched_files(*first_chain, TestLayer({make_file("version", "0")})), IsOk());
   first_chain.reset();
   unopened_image.reset();
-  EXPECT_TRUE(wait_until(
-      [&] { return count_files(0, "records") == 1 && count_files(0, "tables") == table_count; }));
+  EXPECT_TRUE(
+      wait_until([&] { return count_records(0) == 1 && count_files(0, "tables") == table_count; }));
 }
 
 TEST_F(CatalogTest, TagThatMovesBackKeepsItsCurrentVersionAfterARestart) {
@@ -114,7 +122,7 @@ TEST_F(CatalogTest, TagThatMovesBackKeepsItsCurrentVersionAfterARestart) {
     images.push_back(get_store().pull({"a", push_version("app", version)}).value());
   }
   restart_store(0);
-  ASSERT_TRUE(wait_until([&] { return count_files(0, "records") == 1; }));
+  ASSERT_TRUE(wait_until([&] { return count_records(0) == 1; }));
   EXPECT_EQ(get_store().list_images("a").value().at(0).manifest_digest, images[0].manifest_digest);
 }
 
@@ -135,56 +143,78 @@ TEST_F(CatalogTest, TornOrTruncatedRecordIsNotDecoded) {
   }
 }
 
-TEST_F(CatalogTest, RecordOfTheFirstReleaseOpensWithoutItsUnusedCredentials) {
+TEST_F(CatalogTest, ReplacedCredentialsAreErasedFromTheDisk) {
+  start_rack(1);
+  const auto reference = push_version("app", 0);
+  ASSERT_THAT(get_store().pull({"a", reference, registry_.set_password("app", "first")}), IsOk());
+  ASSERT_TRUE(is_password_on_disk("first"));
+  ASSERT_THAT(get_store().pull({"a", reference, registry_.set_password("app", "second")}), IsOk());
+  EXPECT_TRUE(wait_until([&] { return !is_password_on_disk("first"); }));
+  EXPECT_TRUE(is_password_on_disk("second"));
+}
+
+TEST_F(CatalogTest, LeaseOnAChainKeepsARemovedImageAcrossARestart) {
   start_rack(1);
   const auto reference = registry_.push_image("app", {base_});
   ASSERT_THAT(get_store().pull({"a", reference}), IsOk());
-  // Gives the record the members of version 0.1.0, and another registry's credentials.
-  const std::filesystem::path path = *std::filesystem::directory_iterator(directory_ / "0/records");
-  auto record = nlohmann::json::from_cbor(std::ifstream(path));
-  for (const char* name : {"size_bytes", "page_count", "has_origin", "urls", "data"}) {
-    record["layers"][0].erase(name);
-  }
-  record.erase("checksum");
-  registry::Keychain keychain;
-  keychain.set_credentials("other.invalid", {"user", "unused"});
-  record["keychain"] = keychain.serialize();
-  if (std::ofstream file(path); file) nlohmann::json::to_cbor(record, file);
+  const LeaseKey key{.tenant = "a", .chain_id = base_.diff_id, .holder = Owner::tree};
+  ASSERT_THAT(get_store().get_leases().write_lease({key}), IsOk());
   restart_store(0);
-  EXPECT_FALSE(is_password_on_disk("unused"));
-  EXPECT_THAT(verify_files(get_store().open_chain("a", base_.diff_id).value(), base_), IsOk());
+  ASSERT_THAT(get_store().remove_image("a", reference), IsOk());
+  EXPECT_TRUE(get_store().list_images("a").value().empty());
+  EXPECT_TRUE(get_store().has_chain("a", base_.diff_id));
+  ASSERT_THAT(get_store().get_leases().remove_lease(key), IsOk());
+  EXPECT_TRUE(wait_until([&] { return count_records(0) == 0; }));
 }
 
-TEST_F(CatalogTest, OutdatedTableServesOnlyAMountedTreeOrAnImageThatCannotBeLoaded) {
-  start_rack(1);
-  const auto get_identity = [](const FileTree& tree) { return tree.layers.at(0).get_identity(); };
-  const auto reference = registry_.push_image("app", {base_});
-  const std::vector<ImageLayer> layers = get_store().pull({"a", reference})->layers;
-  const auto open_identity = [&](const TreePredicate& is_mounted) {
-    return get_identity(get_store().open_chain("a", base_.diff_id, is_mounted)->get_tree());
-  };
-  const Digest current_identity = open_identity({});
-  // The table of another layer stands for one with wrong ACLs.
-  const TestLayer other({make_file("other", "text")});
-  const auto other_layers = get_store().pull({"a", registry_.push_image("other", {other})})->layers;
-  restart_store(0);
-  evict_all_pages();
-  const std::filesystem::path tables = directory_ / "0/tables";
-  std::filesystem::rename(tables / list_table_names(other_layers)[1],
-                          tables / list_outdated_table_names(layers)[1]);
-  for (const std::string& name : list_table_names(layers)) std::filesystem::remove(tables / name);
+TEST_F(CatalogTest, LeaseOfAContainerEndsAtItsExpiryTime) {
+  ManualClock clock;
+  Catalog catalog(directory_, client_, clock);
+  ASSERT_THAT(catalog.load_records(), IsOk());
+  const ImageRecord record{.tenant = "a",
+                           .reference = registry::Reference::parse("a.invalid/app").value()};
+  ASSERT_THAT(catalog.add_record(record), IsOk());
+  ASSERT_THAT(catalog.release_images({{record.make_lease_key()}}), IsOk());
+  const LeaseKey key{.tenant = "a", .chain_id = get_chain_id({}), .holder = Owner::container};
+  ASSERT_THAT(catalog.get_leases().write_lease({key, clock.get_time() + 5min}), IsOk());
+  clock.advance_time(5min - 1ns);
+  EXPECT_FALSE(catalog.delete_unleased_records());
+  clock.advance_time(1ns);
+  EXPECT_TRUE(catalog.delete_unleased_records());
+}
 
-  registry_.set_available(false);
-  const Digest outdated_identity = open_identity({});
-  EXPECT_NE(outdated_identity, current_identity);
-  registry_.set_available(true);
-  restart_store(0);
-  EXPECT_EQ(get_identity(start_image(0, reference)->get_tree()), current_identity);
-  for (const Digest& mounted : {outdated_identity, current_identity}) {
-    restart_store(0);
-    EXPECT_EQ(open_identity([&](const FileTree& tree) { return get_identity(tree) == mounted; }),
-              mounted);
-  }
+TEST_F(CatalogTest, DamagedRecordFailsOnlyItsImageAndDeletesNothing) {
+  start_rack(1);
+  const auto damaged = push_version("damaged", 0);
+  const Digest damaged_chain_id = get_store().pull({"a", damaged})->chain_id;
+  const Digest other_chain_id = get_store().pull({"a", push_version("other", 1)})->chain_id;
+  const std::size_t table_count = count_files(0, "tables");
+  edit_database("UPDATE images SET record = zeroblob(length(record)) WHERE rowid = 1");
+  EXPECT_THAT(get_store().open_chain("a", damaged_chain_id), FailsWith(ErrorCode::not_found));
+  EXPECT_THAT(get_store().open_chain("a", other_chain_id), IsOk());
+  // A removal runs the garbage collector.
+  const auto removed = push_version("removed", 1);
+  ASSERT_THAT(get_store().pull({"a", removed}), IsOk());
+  ASSERT_THAT(get_store().remove_image("a", removed), IsOk());
+  EXPECT_EQ(count_files(0, "tables"), table_count);
+  EXPECT_TRUE(wait_until([&] { return count_records(0) == 2; }));
+
+  ASSERT_THAT(get_store().pull({"a", damaged}), IsOk());
+  EXPECT_THAT(get_store().open_chain("a", damaged_chain_id), IsOk());
+  edit_database("UPDATE images SET record = x''");
+  ASSERT_THAT(get_store().remove_image("a", damaged), IsOk());
+  EXPECT_TRUE(wait_until([&] { return count_records(0) == 1; }));
+}
+
+TEST_F(CatalogTest, DamagedLeaseDeletesNoRecord) {
+  start_rack(1);
+  const Digest chain_id = get_store().pull({"a", push_version("app", 0)})->chain_id;
+  edit_database("UPDATE leases SET is_expired = 1");
+  const auto removed = push_version("removed", 1);
+  ASSERT_THAT(get_store().pull({"a", removed}), IsOk());
+  ASSERT_THAT(get_store().remove_image("a", removed), IsOk());
+  EXPECT_TRUE(get_store().has_damaged_leases());
+  EXPECT_THAT(get_store().open_chain("a", chain_id), IsOk());
 }
 
 TEST_F(CatalogTest, TablesOfClosedImagesGiveWayWithinTheDiskBudget) {
@@ -271,7 +301,7 @@ TEST_F(CatalogTest, VersionsWithTheLayersOfAnOpenChainLeaveOneRecord) {
   for (layer.set_blob(frame); chains.size() < 5; layer.set_blob(layer.blob + compress_zstd(""))) {
     chains.push_back(mount_image(0, registry_.push_image("app", {layer})).value());
   }
-  EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 1; }));
+  EXPECT_TRUE(wait_until([&] { return count_records(0) == 1; }));
   evict_all_pages();
   EXPECT_THAT(verify_refetched_files(chains[0], base_), IsOk());
 }

@@ -304,8 +304,7 @@ TEST_F(ChainTest, RemovalAffectsNeitherOpenChainsNorImagesThatShareLayers) {
   EXPECT_THAT(verify_refetched_files(*chain, layer_), IsOk());
   EXPECT_THAT(verify_files(*chain, top), IsOk());
   chain.reset();
-  EXPECT_TRUE(
-      wait_until([&] { return count_files(0, "tables") + count_files(0, "records") == 0; }));
+  EXPECT_TRUE(wait_until([&] { return count_files(0, "tables") == 0 && count_records(0) == 0; }));
 }
 
 TEST_F(ChainTest, RemovalBetweenAPullAndItsOpenWaitsForThePull) {
@@ -314,7 +313,7 @@ TEST_F(ChainTest, RemovalBetweenAPullAndItsOpenWaitsForThePull) {
   ASSERT_THAT(get_store().remove_image("a", reference_), IsOk());
   EXPECT_THAT(get_store().open_chain("a", image.chain_id), IsOk());
   image.hold.reset();
-  EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 0; }));
+  EXPECT_TRUE(wait_until([&] { return count_records(0) == 0; }));
 }
 
 TEST_F(ChainTest, SnapshotterImageOutlivesRemoval) {
@@ -328,7 +327,7 @@ TEST_F(ChainTest, SnapshotterImageOutlivesRemoval) {
   restart_store(0);
   ASSERT_THAT(get_store().open_chain("a", image.chain_id), IsOk());
   ASSERT_THAT(get_store().release_snapshotter_image("a", image.manifest_digest), IsOk());
-  EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 0; }));
+  EXPECT_TRUE(wait_until([&] { return count_records(0) == 0; }));
 }
 
 TEST_F(ChainTest, PagesOfAnOpenChainSurviveAScan) {

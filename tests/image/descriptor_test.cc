@@ -227,7 +227,8 @@ TEST_F(DescriptorTest, Sha256DigestAndRegistryNameDoNotAliasASha512Digest) {
         .reference = registry::Reference::parse(std::string(host_prefix) + "a.invalid/app").value(),
         .layers = {{.blob = {ContentDigest::parse(digest).value()}}}};
   };
-  Catalog catalog(directory_, client_);
+  Catalog catalog(directory_, client_, get_system_clock());
+  ASSERT_THAT(catalog.load_records(), IsOk());
   const ImageRecord pulled = make_record(kSha512Example, "");
   ASSERT_THAT(catalog.add_record(pulled), IsOk());
   const std::string& hex = pulled.layers[0].blob.digest.to_hex();

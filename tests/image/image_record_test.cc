@@ -36,7 +36,6 @@ TEST(ImageRecordTest, OpensAReleasedRecordAndAddsRetainedCredentials) {
   ImageRecord record = get_checked(released);
   EXPECT_EQ(record.tenant, "default");
   EXPECT_EQ(record.reference.to_string(), "127.0.0.1:45643/app:v1");
-  EXPECT_EQ(record.owner, Owner::mount_command);
   EXPECT_EQ(record.layers.at(0).size_bytes, 4);
   EXPECT_EQ(record.keychain.get_credentials("127.0.0.1:45643").username, "alice");
   EXPECT_EQ(record.auth_file, "/tmp/config.json");

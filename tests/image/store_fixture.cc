@@ -164,6 +164,18 @@ std::size_t StoreFixture::count_files(std::size_t index, const char* name) const
                        [](const auto& file) { return !FileReplacement::is_temporary_path(file); });
 }
 
+std::size_t StoreFixture::count_records(std::size_t index) const {
+  // The store has the database locked. A checkpoint between the two copies makes them inconsistent.
+  const TemporaryDirectory copy;
+  const std::filesystem::path path = directory_ / std::to_string(index) / "records.db";
+  for (const std::string suffix : {"", "-wal"})
+    std::filesystem::copy_file(path.native() + suffix, copy.get_path() / ("copy" + suffix));
+  const auto database = Database::open(copy.get_path() / "copy", std::array{""});
+  if (!database) return SIZE_MAX;
+  const auto rows = (*database)->query_rows("SELECT count(*) FROM images");
+  return rows ? rows->at(0).at(0).integer : SIZE_MAX;
+}
+
 Status StoreFixture::verify_files(const Chain& chain, const TestLayer& layer) {
   const MergedTree tree(chain.get_tree());
   for (const TarEntry& entry : layer.entries) {

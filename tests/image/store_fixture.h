@@ -76,6 +76,8 @@ class StoreFixture : public ::testing::Test {
                             const std::string& tenant = "a");
   // Counts the files in the directory `name` of a store.
   [[nodiscard]] std::size_t count_files(std::size_t index, const char* name) const;
+  // Returns how many image records the node's disk holds, or SIZE_MAX if that must be asked again.
+  [[nodiscard]] std::size_t count_records(std::size_t index) const;
   // Reads every regular file of `layer`, and fails if one differs from it.
   static Status verify_files(const Chain& chain, const TestLayer& layer);
   // As verify_files, but also fails unless a node has downloaded bytes since the last eviction.

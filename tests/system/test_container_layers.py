@@ -10,6 +10,7 @@ from container_fixtures import (  # noqa: F401
     LIBC, create_registry, push_shell_image, requires_containers, run_in_layer_namespace,
     start_shell)
 from image_builder import build_image
+from node_records import list_leases
 from rack_driver import wait_until
 from test_layer_mounts import preload_library
 
@@ -38,8 +39,8 @@ def test_run_refuses_a_layer_that_is_not_mounted(make_rack, registry, tmp_path, 
         process = rack.spawn_command("run", image, "--", "cat", "/file")
     try:
         os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        [layer_list] = rack.directory.glob("nodes/0/mount/trees/*/layers")
-        top_layer = b"/layers/" + layer_list.read_bytes().split()[0]
+        [tree] = list_leases(rack, "tree")
+        top_layer = b"/layers/" + tree.holder_data.split()[0].encode()
         assert run_in_layer_namespace(rack, lambda: LIBC.umount2(top_layer, MNT_DETACH)) == 0
     finally:
         process.send_signal(signal.SIGCONT)
@@ -104,8 +105,6 @@ def test_volume_inside_another_volume_survives_remove(make_rack, registry):
     wait_until(lambda: not root.exists())
 
 
-@pytest.mark.xfail(reason="the volume has the mount point of the host's own mount",
-                   raises=AssertionError)
 def test_volume_at_its_position_in_a_parent_volume_survives_remove(make_rack, registry):
     rack = make_rack(nodes=1)
     model = registry.push_image("model", build_image([{"data": b"text"}]))
@@ -114,7 +113,7 @@ def test_volume_at_its_position_in_a_parent_volume_survives_remove(make_rack, re
         "run", f"--volume={rack.directory}:{rack.directory}:ro", f"--volume={root}:{root}",
         push_shell_image(registry), "--", "sh", "-c",
         f"cat {root}/data; read line; cat {root}/data")
-    if container.stdout.read(4) != b"text":
-        pytest.fail("the container cannot read its volume")
+    assert container.stdout.read(4) == b"text"
     rack.run_command("remove", model)
     assert container.communicate(b"\n")[0] == b"text"
+    wait_until(lambda: not root.exists())

@@ -1,6 +1,5 @@
 """Layers as EROFS mounts: sharing them, merging them, and the system calls on their files."""
 
-import json
 import os
 import signal
 import stat
@@ -372,29 +371,6 @@ def test_starts_succeed_while_their_image_is_being_removed(rack, registry):
         while not outputs.done():
             rack.run_command("remove", image, check=False)
     assert outputs.result() == {"\n"}
-
-
-@pytest.mark.parametrize("release", ["0.1.0", "6075d56"])
-def test_mount_and_snapshot_of_a_release_open_with_their_owners(snapshots, registry, tmp_path,
-                                                                release):
-    """The archive has the files of a node with these two images, and no file contents."""
-    rack, archive = snapshots.rack, Path(__file__).parent / f"data/node-{release}.tar.gz"
-    for layers in ([{"d/lower": b"1"}, {"d/upper": b"2"}], [[Entry("file", b"image")]]):
-        # The extra layer keeps the pool from having the tree tables of the stored chains.
-        image = registry.push_image("contents", build_image([{"extra": b""}, *layers]))
-        rack.run_command("pull", image, tenant="other")
-    rack.inject_fault("kill", 0)
-    subprocess.run(["tar", "-xzf", archive, "-C", rack.directory / "nodes/0"], check=True)
-    snapshots.restart_node()
-    assert read_files(rack.directory / "nodes/0/mount/root/2/d") == {"lower": "1", "upper": "2"}
-    with mount_snapshot(snapshots.get_mount("Mounts", "container"), tmp_path / "root") as root:
-        assert read_files(root) == {"file": "image", "written": "container"}
-    references = [image["image"] for image in json.loads(
-        rack.run_command("images", "--json", tenant="default").stdout)]
-    errors = [rack.run_command("remove", reference, check=False).stderr for reference in references]
-    assert ["containerd uses" in error for error in errors if error] == [True]
-    assert not (rack.directory / "nodes/0/mount/root/2").exists()
-    assert len(os.listdir(rack.directory / "nodes/0/mount/trees")) == 1
 
 
 def test_kernel_without_file_backed_mounts_uses_loop_devices(make_rack, registry, tmp_path,

@@ -9,6 +9,7 @@ import pytest
 
 from container_fixtures import (  # noqa: F401
     LIBC, create_registry, push_shell_image, requires_containers, run_in_layer_namespace, run_shell)
+from node_records import list_leases, replace_holder_data
 from rack_driver import EXIT_CORRUPT
 from test_layer_mounts import OLD_KERNEL_SOURCE, mount_snapshot, preload_library, unpack_image
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
@@ -86,10 +87,12 @@ def test_mount_of_another_layer_is_refused_before_linux_6_10(make_rack, images, 
 def test_record_with_the_number_of_another_layer_is_not_trusted(make_rack, images):
     rack = make_rack(nodes=1)
     roots = [rack.mount_image(images[tenant], tenant=tenant) for tenant in "ab"]
-    own, other = (rack.directory / "nodes/0/mount/trees" / root.name / "layers" for root in roots)
+    own, other = sorted(list_leases(rack, "tree"))
     rack.inject_fault("kill", 0)
-    own.write_text(other.read_text().split()[0] + " " + own.read_text().split(maxsplit=1)[1])
+    replace_holder_data(rack, own,
+                        other.holder_data.split()[0] + " " + own.holder_data.split(maxsplit=1)[1])
     rack.inject_fault("restart", 0)
+    assert "damaged leases" not in rack.read_log(0)
     for tenant, root in zip("ab", roots):
         assert rack.mount_image(images[tenant], tenant=tenant) == root
         assert [path.read_text() for path in root.glob("secret-*")] == [tenant]

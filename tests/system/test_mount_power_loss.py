@@ -11,6 +11,7 @@ import pytest
 
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, run_shell)
+from node_records import list_leases
 from rack_driver import wait_until
 from test_snapshot_commits import EXT4_GOING_FLAGS_NOLOGFLUSH, EXT4_IOC_SHUTDOWN
 from test_tree_restore import kill_node_and_keeper
@@ -40,24 +41,25 @@ def test_mount_path_survives_power_loss(make_rack, registry, tmp_path, is_attach
     rack, image = make_rack(1, "32MiB"), push_shell_image(registry, {"data": b"contents"})
     disk_path, copy_path = tmp_path / "disk.img", tmp_path / "copy.img"
     subprocess.run(["mkfs.ext4", "-q", disk_path, "16M"], check=True, capture_output=True)
-    # Only the tree records are on the disk that loses power.
-    records = rack.directory / "nodes/0/mount/trees"
-    records.parent.mkdir()
+    # Only the node's database and tables are on the disk that loses power.
+    images = rack.directory / "nodes/0/images"
     with mount_disk(disk_path) as mount_point:
-        (mount_point / "trees").mkdir()
+        (mount_point / "images").mkdir()
         subprocess.run(["sync", "--file-system", mount_point], check=True)
-        records.symlink_to(mount_point / "trees")
+        images.symlink_to(mount_point / "images")
         if is_attached_by_run:
             run_shell(rack, image, "id")
         root = rack.mount_image(image)
         discard_unwritten_changes(mount_point)
         kill_node_and_keeper(rack)
         shutil.copyfile(disk_path, copy_path)
-        records.unlink()
+        images.unlink()
     with mount_disk(copy_path) as mount_point:
-        shutil.copytree(mount_point / "trees", records)
+        shutil.copytree(mount_point / "images", images)
+    # The node has not synchronised the tree's state directory.
+    shutil.rmtree(rack.directory / "nodes/0/mount/trees")
     rack.inject_fault("restart", 0)
-    assert [record.name for record in records.iterdir()] == [root.name]
+    assert [str(tree.holder_id) for tree in list_leases(rack, "tree")] == [root.name]
     wait_until((root / "data").exists)
     assert (root / "data").read_bytes() == b"contents"
     assert rack.mount_image(image) == root

@@ -8,6 +8,7 @@ import pytest
 
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, start_shell)
+from node_records import list_image_records
 from rack_driver import wait_until
 from test_tree_restore import delete_tables
 
@@ -30,7 +31,7 @@ def test_container_survives_a_registry_outage_at_the_node_start(make_rack, regis
             wait_until(lambda: "cannot restore tree" in rack.read_log(0))
             if fault == "image_removed":
                 rack.run_command("remove", reference, node=0)
-                assert list(rack.directory.glob("nodes/0/images/records/*"))
+                assert list_image_records(rack)
         registry.start_server()
         # It returns once the pending tree is served.
         rack.mount_image(reference)

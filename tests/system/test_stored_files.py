@@ -230,7 +230,7 @@ def test_image_runs_after_a_reboot_and_after_a_restore(create_machine_rack, regi
 
 @requires_containers
 @for_each_transport
-@pytest.mark.parametrize("torn_directory", [None, "records", "tables"])
+@pytest.mark.parametrize("torn_directory", [None, "tables"])
 def test_image_files_open_on_another_machine(create_machine_rack, registry, tmp_path, transport,
                                              torn_directory):
     image, script = push_shell_image(registry), "sha256sum /bin/* /etc/*"
@@ -250,7 +250,7 @@ def test_image_files_open_on_another_machine(create_machine_rack, registry, tmp_
     shutil.copytree(tmp_path / "images", rack.directory / "nodes/0/images")
     rack.inject_fault("restart", 0)
     listing = rack.run_command("images", node=0).stdout.decode()
-    assert (image in listing) == (torn_directory != "records")
+    assert image in listing
     assert run_shell(rack, image, script, node=0) == expected
 
 

@@ -1,6 +1,5 @@
 """The trees that a node reopens at its start."""
 
-import ctypes
 import hashlib
 import os
 import signal
@@ -12,25 +11,13 @@ import pytest
 from container_fixtures import (  # noqa: F401
     create_registry, evict_pages, push_shell_image, requires_containers, start_shell)
 from image_builder import build_image
+from node_records import list_image_records
 from rack_driver import wait_until
 from registry_fixtures import Registry
 from test_mount import find_keeper
 from test_refetch_faults import USERS, format_helper_reply, install_credential_helper
 
 pytestmark = requires_containers
-
-
-def get_tree_table_path(rack, kind, image):
-    """`image` has one layer. The name follows make_name in pool_access.cc."""
-    text = "1 1 0 64 " + image.layers[0].diff_id.removeprefix("sha256:")
-    name = f"{kind}-{hashlib.sha256(text.encode()).hexdigest()}"
-    return rack.directory / "nodes/0/images/tables" / name
-
-
-def append_checksum(table):
-    compute_checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    compute_checksum.restype = ctypes.c_uint64
-    return table + compute_checksum(table, ctypes.c_size_t(len(table))).to_bytes(8, "little")
 
 
 def kill_node_and_keeper(rack):
@@ -53,7 +40,7 @@ def test_mount_returns_after_a_start_that_could_not_load_its_tables(
     rack = make_rack(2, "64MiB")
     image = registry.push_image("app", build_image([{"file": b"contents"}]))
     root = rack.mount_image(image)
-    rack.inject_fault("kill", 0)
+    kill_node_and_keeper(rack)
     delete_tables(rack)
     registry.stop_server()
     rack.inject_fault("restart", 0)
@@ -70,7 +57,7 @@ def test_mount_returns_after_a_start_that_could_not_load_its_tables(
 def test_mount_returns_after_a_start_during_a_blob_fault(make_rack, registry, fault):
     rack, image = make_rack(2, "64MiB"), build_image([{"file": b"contents"}])
     root = rack.mount_image(registry.push_image("app", image))
-    rack.inject_fault("kill", 0)
+    kill_node_and_keeper(rack)
     delete_tables(rack)
     [layer] = image.layers
     if fault == "missing":
@@ -174,7 +161,6 @@ def test_slow_restore_keeps_the_superseded_image_of_a_container(make_rack, regis
     config = tmp_path / "rackpool.toml"
     config.write_text('[images]\nretry_timeout = "1s"\n')
     rack, contents = make_rack(2, "64MiB", config=config), b"contents" * 100_000
-    records_directory = rack.directory / "nodes/0/images/records"
     container = start_shell(rack, push_shell_image(registry, {"data": contents}),
                             "read line; sha256sum /data")
     keeper_pid = find_keeper(rack)
@@ -195,7 +181,7 @@ def test_slow_restore_keeps_the_superseded_image_of_a_container(make_rack, regis
                 rack.inject_fault("restart", 0)
                 rack.put_value("key", b"value", node=0)
                 time.sleep(3)
-        assert len(os.listdir(records_directory)) == 2
+        assert len(list_image_records(rack)) == 2
         if stalled_peer == "keeper":
             output = container.communicate(b"\n", timeout=60)[0]
             assert hashlib.sha256(contents).hexdigest() in str(output)
@@ -204,11 +190,13 @@ def test_slow_restore_keeps_the_superseded_image_of_a_container(make_rack, regis
         container.kill()
         container.wait()
     if stalled_peer == "registry":
-        wait_until(lambda: len(os.listdir(records_directory)) == 1, timeout_s=90)
+        wait_until(lambda: len(list_image_records(rack)) == 1, timeout_s=90)
 
 
-def test_kept_mount_is_readable_after_a_failed_background_restore(make_rack, registry):
-    rack = make_rack(2, "32MiB")
+def test_kept_mount_is_readable_after_a_failed_background_restore(make_rack, registry, tmp_path):
+    config = tmp_path / "rackpool.toml"
+    config.write_text('[images]\nretry_timeout = "1s"\n')
+    rack = make_rack(2, "32MiB", config=config)
     root = rack.mount_image(registry.push_image("app", build_image([{"file": b"contents" * 999}])))
     with open(root / "file", "rb", buffering=0) as file:
         rack.inject_fault("kill", 0)
@@ -222,28 +210,3 @@ def test_kept_mount_is_readable_after_a_failed_background_restore(make_rack, reg
         registry.start_server()
         assert rack.mount_image(f"{registry.host}/app") == root
         assert file.read(8) == b"contents"
-
-
-def test_outdated_table_serves_a_tree_only_while_the_kernel_has_it_mounted(make_rack, registry):
-    rack = make_rack(2, "64MiB")
-    image = build_image([{"current": b"contents"}])
-    root = rack.mount_image(registry.push_image("app", image))
-    layer_list = root.parents[1] / "trees" / root.name / "layers"
-    identity = bytes.fromhex(layer_list.read_text().split()[1])
-    kill_node_and_keeper(rack)
-    # Another file name stands for a wrong ACL. The first half of the identity is the layer's UUID.
-    path = get_tree_table_path(rack, "erofs2", image)
-    table = path.read_bytes()[:-8].replace(b"current", b"earlier")
-    delete_tables(rack)
-    get_tree_table_path(rack, "erofs-tree", image).write_bytes(
-        append_checksum(table.replace(identity, identity[:16] + bytes(16))))
-
-    registry.stop_server()
-    rack.inject_fault("restart", 0)
-    assert list(root.iterdir()) == [root / "earlier"]
-    registry.start_server()
-    rack.inject_fault("restart", 0)
-    assert (root / "earlier").read_bytes() == b"contents"
-    kill_node_and_keeper(rack)
-    rack.inject_fault("restart", 0)
-    assert list(root.iterdir()) == [root / "current"]

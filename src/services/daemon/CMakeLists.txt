@@ -15,7 +15,8 @@ target_link_libraries(
 target_include_directories(rackpool_control SYSTEM PRIVATE ${TOMLPLUSPLUS_INCLUDE_DIRECTORY})
 
 add_executable(rackpool-node control_server.cc image_handlers.cc image_services.cc main.cc
-                             http_server.cc metric_sources.cc metrics.cc value_handlers.cc)
+                             http_server.cc metric_sources.cc metrics.cc record_migration.cc
+                             value_handlers.cc)
 target_link_libraries(rackpool-node PRIVATE rackpool_control rackpool_image rackpool_mount
                                             rackpool_container rackpool_snapshotter
                                             PkgConfig::prometheus spdlog::spdlog)

@@ -7,6 +7,7 @@
 #include "core/base/rack_directory.h"
 #include "core/base/waiting.h"
 #include "services/container/container.h"
+#include "services/daemon/record_migration.h"
 #include "services/mount/containerd_containers.h"
 
 namespace rackpool::daemon {
@@ -66,9 +67,6 @@ Result<ImageServices*> LazyImageServices::open_services() {
       std::bind_front(run_bundle_cleanup, layout_, std::ref(services->has_lost_overlays))));
   image::StoreOptions store_options{.directory = layout_.get_images_directory(),
                                     .retry_timeout = settings_.image_retry_timeout};
-  store_options.are_chains_restored = [&has_mounts = services->has_mounts] {
-    return has_mounts.load();
-  };
   const std::filesystem::path pool_path = resolve_rack_directory(location_.rack_directory) / "pool";
   if (!settings_.fsdax_device.empty()) {
     services->dax_layers =
@@ -76,6 +74,7 @@ Result<ImageServices*> LazyImageServices::open_services() {
     store_options.is_layer_mapped =
         std::bind_front(&mount::DaxLayers::is_layer_mapped, services->dax_layers.get());
   }
+  RACKPOOL_TRY(migrate_records(layout_, services->client));
   RACKPOOL_ASSIGN(store, image::Store::open(node_, services->client, store_options));
   services->store = std::move(store);
   const auto kill_containers = [directory = layout_.get_snapshots_directory()] {
@@ -97,7 +96,6 @@ Result<ImageServices*> LazyImageServices::open_services() {
       .has_network_latency = settings_.transport == Transport::tcp};
   RACKPOOL_ASSIGN(mounts, mount::MountServer::open(*services->store, mount_options));
   services->mounts = std::move(mounts);
-  services->has_mounts = true;
   services_ = std::move(services);
   open_services_.store(services_.get());
   return services_.get();

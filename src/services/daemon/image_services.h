@@ -21,8 +21,6 @@ struct ImageServices {
   registry::Client client;
   // Null without Settings::fsdax_device.
   std::unique_ptr<mount::DaxLayers> dax_layers;
-  // Tells the threads of `store` that `mounts` is open.
-  std::atomic<bool> has_mounts = false;
   std::unique_ptr<image::Store> store;
   // Whether mount::mark_lost_overlays may have marked an overlay, in an earlier process too.
   std::atomic<bool> has_lost_overlays = true;

@@ -33,6 +33,8 @@ class ChainState {
   const RecordPointer record_;
   const std::span<const ImageLayer> layers_;
   const Digest chain_id_;
+  const std::shared_ptr<const void> lease_ =
+      context_.catalog.get_leases().acquire_guard({record_->tenant, chain_id_});
   // Also keeps the chain's tables on disk.
   const std::shared_ptr<const FileTree> tree_;
   // Replaces a `tree_` that has no tables.

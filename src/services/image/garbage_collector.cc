@@ -2,22 +2,20 @@
 
 #include <malloc.h>
 
-#include "services/image/pull/outdated_tables.h"
+#include "services/image/pull/layer_provider.h"
+#include "services/image/pull/tree_provider.h"
 
 namespace rackpool::image {
 
 void GarbageCollector::delete_unused_files() {
   const std::lock_guard lock(deletion_mutex_);
-  const bool has_deleted = context_.catalog.delete_obsolete_records(
-      std::bind_front(&OpenChainTable::is_chain_open, &chains_),
-      /*includes_inherited=*/Clock::now() >= reopen_deadline_ &&
-          context_.options.are_chains_restored());
-  if (!has_unused_tables_.exchange(false) && !has_deleted) return;
+  if (context_.catalog.delete_unleased_records()) has_unused_tables_ = true;
+  // An unreadable record may need any table.
+  if (context_.catalog.has_unreadable_records() || !has_unused_tables_.exchange(false)) return;
   const auto list_used_names = [&] {
     std::set<std::string> names;
     for (const RecordPointer& record : context_.catalog.list_records()) {
       for (std::string& name : list_table_names(record->layers)) names.insert(std::move(name));
-      for (const std::string& name : list_outdated_table_names(record->layers)) names.insert(name);
       for (const ImageLayer& layer : record->layers)
         names.insert(make_descriptor_table_name(layer));
     }

@@ -1,28 +1,22 @@
 // Deleting the records and the tables that a store no longer needs.
 #pragma once
 
-#include "services/image/open_chain_table.h"
+#include "services/image/catalog/context.h"
 
 namespace rackpool::image {
 
 // Thread-safe.
 class GarbageCollector {
  public:
-  GarbageCollector(Context& context, const OpenChainTable& chains)
-      : context_(context), chains_(chains) {}
+  explicit GarbageCollector(Context& context) : context_(context) {}
 
-  // Deletes the obsolete records that no chain needs, and the tables that no record needs.
+  // Deletes the records that no lease keeps, and the tables that no record needs.
   void delete_unused_files();
   // Tells the next deletion that a pull may have left tables without a record.
   void report_failed_pull() { has_unused_tables_ = true; }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   Context& context_;
-  const OpenChainTable& chains_;
-  // The chains that were open before a restart have at least until then to reopen.
-  const TimePoint reopen_deadline_ = Clock::now() + context_.options.retry_timeout;
   std::mutex deletion_mutex_;
   std::atomic<bool> has_unused_tables_{true};
 };

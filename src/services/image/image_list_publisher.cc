@@ -15,7 +15,7 @@ Result<std::vector<ListedImage>> ImageListPublisher::list_images(
     ListScope scope, std::vector<NodeId>* omitted_node_ids) const {
   std::vector<ListedImage> images;
   for (const RecordPointer& record : context_.catalog.list_records()) {
-    if (record->is_removed) continue;
+    if (context_.catalog.list_owners(*record).empty()) continue;
     images.push_back({record, context_.pool.get_node_id(),
                       chains_.is_chain_open(record->tenant, get_chain_id(record->layers))});
   }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "core/base/parallel.h"
 #include "core/base/waiting.h"
@@ -40,7 +41,12 @@ void Maintenance::run_pool_step() {
 
 void Maintenance::run_disk_step() {
   collector_.delete_unused_files();
-  std::ignore = context_.catalog.sync_records();
+  Status status = context_.catalog.sync_records();
+  if (status) status = context_.catalog.purge_credentials();
+  if (status && ++disk_step_count_ % kStepsPerInterval == 0)
+    status = context_.catalog.checkpoint_if_idle();
+  if (!status && std::has_single_bit(++sync_failure_count_))
+    spdlog::warn("the records will be written again: {}", status.error().describe());
   refetcher_.close_idle_sources();
   // A load leaves freed memory in the arenas of many threads.
   const std::uint64_t count = context_.layer_load_count + context_.catalog.get_change_count();

@@ -47,6 +47,8 @@ class Maintenance {
   std::size_t steps_since_update_ = 0;
   // The number of loads and record changes at the last malloc_trim.
   std::uint64_t trimmed_change_count_ = 0;
+  std::uint64_t disk_step_count_ = 0;
+  std::uint64_t sync_failure_count_ = 0;
   std::jthread pool_thread_;
   std::jthread disk_thread_;
 };

@@ -4,23 +4,19 @@ namespace rackpool::image {
 
 ChainPointer OpenChainTable::find_chain(std::string_view tenant, const Digest& chain_id) const {
   const std::lock_guard lock(mutex_);
-  const auto found = chains_.find({std::string(tenant), chain_id, false});
+  const auto found = chains_.find({std::string(tenant), chain_id});
   return found == chains_.end() ? nullptr : found->second.lock();
 }
 
 bool OpenChainTable::is_chain_open(std::string_view tenant, const Digest& chain_id) const {
   const std::lock_guard lock(mutex_);
-  const auto is_open = [&](bool is_outdated) {
-    const auto found = chains_.find({std::string(tenant), chain_id, is_outdated});
-    return found != chains_.end() && !found->second.expired();
-  };
-  return is_open(false) || is_open(true);
+  const auto found = chains_.find({std::string(tenant), chain_id});
+  return found != chains_.end() && !found->second.expired();
 }
 
 ChainPointer OpenChainTable::add_chain(const ChainPointer& chain) {
   const std::lock_guard lock(mutex_);
-  auto& entry =
-      chains_[{chain->get_tenant(), chain->get_chain_id(), chain->get_tree().is_outdated}];
+  auto& entry = chains_[{chain->get_tenant(), chain->get_chain_id()}];
   if (ChainPointer existing = entry.lock()) return existing;
   entry = chain;
   ++change_count_;

@@ -13,7 +13,7 @@ using ChainPointer = std::shared_ptr<detail::ChainState>;
 // Thread-safe.
 class OpenChainTable {
  public:
-  // Returns null unless the chain is open with current tables.
+  // Returns null unless the chain is open.
   [[nodiscard]] ChainPointer find_chain(std::string_view tenant, const Digest& chain_id) const;
   [[nodiscard]] bool is_chain_open(std::string_view tenant, const Digest& chain_id) const;
   // Returns `chain`, or an equal chain that another thread has added first.
@@ -24,8 +24,8 @@ class OpenChainTable {
 
  private:
   mutable std::mutex mutex_;
-  // By tenant, chain id and FileTree::is_outdated.
-  std::map<std::tuple<std::string, Digest, bool>, std::weak_ptr<detail::ChainState>> chains_;
+  // By tenant and chain id.
+  std::map<std::tuple<std::string, Digest>, std::weak_ptr<detail::ChainState>> chains_;
   std::uint64_t change_count_ = 0;
 };
 

@@ -81,7 +81,7 @@ void Protector::set_chains(std::span<const std::shared_ptr<detail::ChainState>> 
       layers_.insert(previous_layers.extract(id));
       OpenedLayer& opened = layers_[id];
       if (!opened.record) {
-        // A record of version 0.1.0 has only the compressed size.
+        // A migrated record may have only the compressed size.
         const std::uint64_t size_bytes = layer.page_count != 0 ? layer.size_bytes : layer.blob.size;
         opened = {record,
                   &layer,

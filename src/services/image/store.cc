@@ -7,7 +7,6 @@
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "services/image/maintenance.h"
-#include "services/image/pull/outdated_tables.h"
 #include "services/image/pull/puller.h"
 #include "services/image/pull/registry_probe.h"
 
@@ -26,7 +25,7 @@ struct detail::StoreState {
   Refetcher refetcher{context};
   OpenChainTable chains;
   ImageListPublisher publisher{context, chains};
-  GarbageCollector collector{context, chains};
+  GarbageCollector collector{context};
   Maintenance maintenance{context, refetcher, chains, publisher, collector};
 };
 
@@ -34,54 +33,35 @@ namespace {
 
 using detail::StoreState;
 
-Status remove_records(StoreState& state, std::span<const RecordPointer> records,
-                      std::string_view image_name,
-                      const std::function<bool(const ImageRecord&)>& matches) {
-  bool is_found = false;
-  for (const RecordPointer& record : records) {
-    if (record->is_removed || !matches(*record)) continue;
-    RACKPOOL_TRY(state.context.catalog.mark_removed(*record));
-    is_found = true;
+// The leases name an image even if its record is unreadable.
+Status release_images(StoreState& state, std::string_view tenant,
+                      std::initializer_list<Owner> owners, std::string_view image_name,
+                      const std::function<bool(const LeaseKey&)>& matches) {
+  Catalog& catalog = state.context.catalog;
+  std::vector<LeaseKey> keys;
+  for (const Owner owner : owners) {
+    for (ImageLease& lease : catalog.get_leases().list_leases(owner)) {
+      if (lease.key.tenant == tenant && matches(lease.key)) keys.push_back(std::move(lease.key));
+    }
   }
-  if (!is_found) {
+  if (keys.empty()) {
     return make_error(ErrorCode::not_found,
                       concatenate("the tenant has no image ", image_name, " on this node"));
   }
+  RACKPOOL_TRY(catalog.release_images(keys));
   state.collector.delete_unused_files();
+  // The maintenance repeats it after a failure.
+  std::ignore = catalog.purge_credentials();
   return {};
 }
 
-Result<std::shared_ptr<const FileTree>> select_tree(StoreState& state, const ImageRecord& record,
-                                                    std::span<const ImageLayer> layers,
-                                                    const TreePredicate& is_mounted,
-                                                    const std::stop_token& stop_token) {
-  if (is_mounted) {
-    auto outdated_tree = open_outdated_tree(state.context, layers);
-    if (outdated_tree && is_mounted(**outdated_tree)) return outdated_tree;
-  }
-  // A cancellation must not choose the outdated tree while the registry works.
-  const bool is_cancellable =
-      stop_token.stop_possible() && !open_outdated_tree(state.context, layers);
-  const CombinedStopSource stop_source(state.context.stop_source.get_token(),
-                                       is_cancellable ? stop_token : std::stop_token());
-  auto tree =
-      state.puller.share_tree(record, layers, stop_source.get_token(), /*needs_tables=*/false);
-  if (tree) return tree;
-  auto outdated_tree = open_outdated_tree(state.context, layers);
-  if (!outdated_tree) return tree;
-  spdlog::warn("cannot load {} again, so it has the ACLs that version 0.1.0 read: {:?}",
-               record.reference.to_string(), tree.error().describe());
-  return outdated_tree;
-}
-
-std::vector<ImageVersion> describe_versions(std::span<const RecordPointer> records) {
-  std::vector<ImageVersion> versions;
-  for (const RecordPointer& record : records) {
-    if (record->is_removed) continue;
-    versions.push_back(
-        {record->reference, record->manifest_digest, get_chain_id(record->layers), record->owner});
-  }
-  return versions;
+std::vector<RecordPointer> select_leased_records(const Catalog& catalog,
+                                                 std::vector<RecordPointer> records, Owner owner) {
+  std::erase_if(records, [&](const RecordPointer& record) {
+    return std::ranges::count(catalog.list_owners(*record), owner) == 0;
+  });
+  std::ranges::sort(records, std::greater(), &ImageRecord::sequence);
+  return records;
 }
 
 }  // namespace
@@ -90,20 +70,24 @@ Result<std::unique_ptr<Store>> Store::open(Node& node, registry::Client& client,
                                            StoreOptions options) {
   // This also creates the default logger before several threads can use it.
   spdlog::debug("opening the image store in {}", options.directory.native());
-  for (const char* name : {"tables", "records"}) {
-    std::error_code error;
-    std::filesystem::create_directories(options.directory / name, error);
-    if (error) {
-      return make_error(ErrorCode::io_error, concatenate("cannot create ", options.directory / name,
-                                                         ": ", error.message()));
-    }
+  std::error_code error;
+  std::filesystem::create_directories(options.directory / "tables", error);
+  if (error) {
+    return make_error(
+        ErrorCode::io_error,
+        concatenate("cannot create ", options.directory / "tables", ": ", error.message()));
   }
   if (::chmod(options.directory.c_str(), S_IRWXU) != 0) {
     return make_system_error(concatenate("cannot restrict access to ", options.directory));
   }
   return catch_exceptions([&]() -> Result<std::unique_ptr<Store>> {
     auto state = std::make_unique<StoreState>(node, client, std::move(options));
-    RACKPOOL_TRY(state->context.catalog.load_records());
+    Status status = state->context.catalog.load_records();
+    if (has_error(status, ErrorCode::corrupt)) {
+      status.error().message +=
+          "; restore it, or delete it and its -wal file and pull or mount the images again";
+    }
+    RACKPOOL_TRY(status);
     RACKPOOL_TRY(state->maintenance.start());
     return std::unique_ptr<Store>(new Store(std::move(state)));
   });
@@ -129,22 +113,22 @@ Result<Image> Store::pull(const PullRequest& request) {
 Status Store::check_registries() { return state_->registry_probe.check_registries(); }
 
 Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id,
-                                const TreePredicate& is_mounted,
                                 const std::stop_token& stop_token) {
-  if (auto chain = state_->chains.find_chain(tenant, chain_id); chain && !is_mounted) {
-    return Chain(std::move(chain));
-  }
+  if (auto chain = state_->chains.find_chain(tenant, chain_id)) return Chain(std::move(chain));
   Context& context = state_->context;
-  if (const RecordPointer record = context.catalog.find_record(tenant, chain_id)) {
-    const auto layers = get_checked(record->find_chain(chain_id));
-    RACKPOOL_ASSIGN(tree, select_tree(*state_, *record, layers, is_mounted, stop_token));
-    Chain chain(state_->chains.add_chain(std::make_shared<detail::ChainState>(
-        context, state_->puller, state_->refetcher, record, layers, tree)));
-    // Until the chain was open, nothing kept its last record from being deleted.
-    if (context.catalog.find_record(tenant, chain_id)) return chain;
+  const auto lease = context.catalog.guard_chain(tenant, chain_id);
+  const RecordPointer record = context.catalog.find_record(tenant, chain_id);
+  if (!record) {
+    return make_error(ErrorCode::not_found,
+                      concatenate("the tenant has pulled no image with chain ",
+                                  chain_id.to_string(), " on this node"));
   }
-  return make_error(ErrorCode::not_found, concatenate("the tenant has pulled no image with chain ",
-                                                      chain_id.to_string(), " on this node"));
+  const auto layers = get_checked(record->find_chain(chain_id));
+  const CombinedStopSource stop_source(context.stop_source.get_token(), stop_token);
+  RACKPOOL_ASSIGN(tree, state_->puller.share_tree(*record, layers, stop_source.get_token(),
+                                                  /*needs_tables=*/false));
+  return Chain(state_->chains.add_chain(std::make_shared<detail::ChainState>(
+      context, state_->puller, state_->refetcher, record, layers, tree)));
 }
 
 Result<std::vector<ImageUsage>> Store::list_images(std::optional<std::string_view> tenant,
@@ -170,47 +154,71 @@ Status Store::publish_images() {
 
 std::vector<ImageVersion> Store::find_images(std::string_view tenant,
                                              const registry::Reference& reference) const {
-  return describe_versions(state_->context.catalog.find_records(tenant, reference));
+  const Catalog& catalog = state_->context.catalog;
+  std::vector<ImageVersion> versions;
+  if (catalog.has_unreadable_records()) {
+    for (const Owner owner : {Owner::tag, Owner::mount_command, Owner::snapshotter}) {
+      for (const ImageLease& lease : get_leases().list_leases(owner)) {
+        if (lease.key.tenant == tenant && lease.key.reference == reference.to_string())
+          versions.push_back({reference, lease.key.manifest_digest, lease.key.chain_id, owner});
+      }
+    }
+    return versions;
+  }
+  for (const RecordPointer& record : catalog.find_records(tenant, reference)) {
+    for (const Owner owner : catalog.list_owners(*record))
+      versions.push_back({reference, record->manifest_digest, get_chain_id(record->layers), owner});
+  }
+  return versions;
 }
 
 bool Store::has_chain(std::string_view tenant, const Digest& chain_id) const {
   return state_->context.catalog.find_record(tenant, chain_id) != nullptr;
 }
 
-std::shared_ptr<const void> Store::hold_chain(std::string_view tenant, const Digest& chain_id) {
-  return state_->context.catalog.hold_record(tenant, chain_id);
+bool Store::has_owner(std::string_view tenant, const Digest& chain_id, Owner owner) const {
+  return get_leases().has_lease(tenant, chain_id, owner) && has_chain(tenant, chain_id);
 }
 
-bool Store::has_owner(std::string_view tenant, const Digest& chain_id, Owner owner) const {
-  return std::ranges::any_of(state_->context.catalog.find_records(tenant, chain_id),
-                             [&](const RecordPointer& record) {
-                               return !record->is_removed && record->owner == owner &&
-                                      get_chain_id(record->layers) == chain_id;
-                             });
+std::vector<RecordPointer> Store::list_leased_images(Owner owner) const {
+  const Catalog& catalog = state_->context.catalog;
+  return select_leased_records(catalog, catalog.list_records(), owner);
+}
+
+std::vector<RecordPointer> Store::find_leased_images(const Digest& chain_id, Owner owner) const {
+  const Catalog& catalog = state_->context.catalog;
+  std::vector<RecordPointer> records = catalog.find_layer_records(chain_id);
+  std::erase_if(records,
+                [&](const RecordPointer& record) { return !record->find_chain(chain_id); });
+  return select_leased_records(catalog, std::move(records), owner);
 }
 
 Status Store::remove_image(std::string_view tenant, const registry::Reference& reference) {
-  return remove_records(
-      *state_, state_->context.catalog.find_records(tenant, reference), reference.to_string(),
-      [](const ImageRecord& record) { return record.owner != Owner::snapshotter; });
+  const std::string name = reference.to_string();
+  return release_images(*state_, tenant, {Owner::tag, Owner::mount_command}, name,
+                        [&](const LeaseKey& key) { return key.reference == name; });
 }
 
 Status Store::release_snapshotter_image(std::string_view tenant, const Digest& manifest_digest) {
-  return remove_records(*state_, state_->context.catalog.find_records(tenant, manifest_digest),
-                        manifest_digest.to_string(), [&](const ImageRecord& record) {
-                          return record.owner == Owner::snapshotter &&
-                                 record.manifest_digest == manifest_digest;
-                        });
+  return release_images(
+      *state_, tenant, {Owner::snapshotter}, manifest_digest.to_string(),
+      [&](const LeaseKey& key) { return key.manifest_digest == manifest_digest; });
 }
 
 std::vector<std::pair<std::string, Digest>> Store::list_snapshotter_images() const {
   std::vector<std::pair<std::string, Digest>> images;
-  for (const RecordPointer& record : state_->context.catalog.list_records()) {
-    if (!record->is_removed && record->owner == Owner::snapshotter)
-      images.emplace_back(record->tenant, record->manifest_digest);
-  }
+  for (const ImageLease& lease : get_leases().list_leases(Owner::snapshotter))
+    images.emplace_back(lease.key.tenant, lease.key.manifest_digest);
   return images;
 }
+
+LeaseTable& Store::get_leases() const { return state_->context.catalog.get_leases(); }
+
+bool Store::has_damaged_leases() const { return state_->context.catalog.has_damaged_leases(); }
+
+Status Store::sync_records() { return state_->context.catalog.sync_records(); }
+
+const StoreOptions& Store::get_options() const { return state_->context.options; }
 
 StoreCounters Store::get_counters() const {
   const Context& context = state_->context;

@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "services/image/catalog/types.h"
+#include "services/image/catalog/image_record.h"
 
 namespace rackpool::image {
 
@@ -63,8 +63,6 @@ class Chain {
   std::shared_ptr<detail::ChainState> state_;
 };
 
-using TreePredicate = std::function<bool(const FileTree&)>;
-
 // Thread-safe. `node` and `client` must outlive it, and no call may be in progress when it is
 // destroyed.
 class Store {
@@ -84,12 +82,9 @@ class Store {
 
   // Opens the chain of any layer of an image that `tenant` has pulled on this node, before a
   // restart too, and otherwise fails with `not_found`. A chain that was open before needs neither
-  // the registry nor the pool. Cheap if the chain is open already. After a restart, `is_mounted`
-  // tells whether the kernel has a tree mounted, which the chain must then keep. No call without it
-  // gets such an outdated tree if the current one can be loaded. `stop_token` cancels only the
+  // the registry nor the pool. Cheap if the chain is open already. `stop_token` cancels only the
   // rebuilding of tables that both the disk and the pool have lost.
   [[nodiscard]] Result<Chain> open_chain(std::string_view tenant, const Digest& chain_id,
-                                         const TreePredicate& is_mounted = {},
                                          const std::stop_token& stop_token = {});
 
   // Lists the images of `tenant`, or all if it is nullopt. Those of another node are as it last
@@ -109,11 +104,13 @@ class Store {
                                                       const registry::Reference& reference) const;
   // Whether the tenant has a record with the chain `chain_id`, as `open_chain` requires.
   [[nodiscard]] bool has_chain(std::string_view tenant, const Digest& chain_id) const;
-  // Keeps that record, as an open chain does, while the result exists.
-  [[nodiscard]] std::shared_ptr<const void> hold_chain(std::string_view tenant,
-                                                       const Digest& chain_id);
   // Whether `owner` keeps any image of the tenant whose layers are the chain `chain_id`.
   [[nodiscard]] bool has_owner(std::string_view tenant, const Digest& chain_id, Owner owner) const;
+  // These two return the images of all tenants that `owner` keeps, latest pull first. The second
+  // returns only those in which any layer has the chain id `chain_id`.
+  [[nodiscard]] std::vector<RecordPointer> list_leased_images(Owner owner) const;
+  [[nodiscard]] std::vector<RecordPointer> find_leased_images(const Digest& chain_id,
+                                                              Owner owner) const;
 
   // Removes the image from this node's list, except for Owner::snapshotter. Chains that are open
   // keep working; once the last is closed, the tables and credentials are deleted. Pages stay in
@@ -126,6 +123,12 @@ class Store {
   // Returns the tenant and the manifest digest of each image of Owner::snapshotter.
   [[nodiscard]] std::vector<std::pair<std::string, Digest>> list_snapshotter_images() const;
 
+  // These three are as in Catalog.
+  [[nodiscard]] LeaseTable& get_leases() const;
+  [[nodiscard]] bool has_damaged_leases() const;
+  [[nodiscard]] Status sync_records();
+
+  [[nodiscard]] const StoreOptions& get_options() const;
   [[nodiscard]] StoreCounters get_counters() const;
 
  private:

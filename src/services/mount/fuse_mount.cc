@@ -37,7 +37,7 @@ Result<FileDescriptor> mount_device(const fs::path& mount_point) {
 Status FuseMount::ensure_serving() {
   if (is_serving()) return ensure_keeper();
   const bool is_first_mount = ::mkdir(options_.directory.c_str(), 0700) == 0;
-  for (const char* name : {"", kRecordsName, kLayersName, kRootsName}) {
+  for (const char* name : {"", kTreesName, kLayersName, kRootsName}) {
     if (::mkdir((options_.directory / name).c_str(), 0700) != 0 && errno != EEXIST) {
       return make_system_error(concatenate("create ", options_.directory / name));
     }
@@ -86,15 +86,9 @@ Status FuseMount::ensure_namespaces() {
 Status FuseMount::resume_mount() {
   RACKPOOL_ASSIGN(mount, connect_to_keeper(options_.directory));
   if (!mount || mount->descriptors.is_aborted()) return make_error(ErrorCode::not_found);
-  if (mount->namespaces.layers) {
-    namespaces_ = std::move(mount->namespaces);
-    keeper_ = std::exchange(mount->keeper, {});
-  }
-  RACKPOOL_TRY(ensure_namespaces());
-  RACKPOOL_TRY(start_channel(std::move(mount->descriptors)));
-  // A keeper without namespaces ends only now that its successor holds the mount.
-  stop_keeper(mount->keeper);
-  return {};
+  namespaces_ = std::move(mount->namespaces);
+  keeper_ = std::move(mount->keeper);
+  return start_channel(std::move(mount->descriptors));
 }
 
 Status FuseMount::create_mount() {

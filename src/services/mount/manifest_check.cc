@@ -11,6 +11,7 @@
 #include "core/base/errors.h"
 #include "services/mount/layers/inode_relocation.h"
 #include "services/mount/layers/metadata_device.h"
+#include "services/mount/layers/mount_layout.h"
 #include "services/support/files.h"
 
 namespace rackpool::mount {
@@ -46,12 +47,8 @@ bool is_loop_device_of_layer(dev_t device, const std::string& name, const image:
   std::uint64_t sector_count = 0;
   std::ifstream(directory / "size") >> sector_count;
   const std::string image_path = daemon::read_file(directory / "loop/backing_file").value_or("");
-  const auto has_image = [&](const std::string& image_name, std::uint64_t relocation_offset) {
-    return image_path.ends_with(concatenate('/', kImagesName, '/', image_name, '\n')) &&
-           sector_count * kSectorBytes == relocation_offset + layer.get_image_bytes();
-  };
-  return has_image(get_relocated_name(name), compute_relocation_offset(layer)) ||
-         has_image(name, 0);
+  return image_path.ends_with(concatenate('/', kImagesName, '/', get_relocated_name(name), '\n')) &&
+         sector_count * kSectorBytes == compute_relocation_offset(layer) + layer.get_image_bytes();
 }
 
 // A layer's UUID is the start of its identity, and f_fsid is the XOR of the UUID's halves. Before
@@ -72,9 +69,8 @@ bool is_mount_of_layer(const std::filesystem::path& path, const image::LayerTree
 }  // namespace
 
 Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key,
-                                        const image::TreePredicate& is_mounted,
                                         const std::stop_token& stop_token) {
-  RACKPOOL_ASSIGN(chain, store.open_chain(key.tenant, key.chain_id, is_mounted, stop_token));
+  RACKPOOL_ASSIGN(chain, store.open_chain(key.tenant, key.chain_id, stop_token));
   RACKPOOL_TRY(check_diff_ids(chain, key));
   const std::vector<Digest> diff_ids = chain.list_diff_ids();
   for (std::size_t index = 0; index < diff_ids.size(); ++index) {

@@ -19,7 +19,6 @@ namespace rackpool::mount {
 // Opens the chain of `key`, and fails unless each of its tables was built from the manifest's
 // layer. It hashes all of their metadata. The other arguments are as for Store::open_chain.
 [[nodiscard]] Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key,
-                                                      const image::TreePredicate& is_mounted = {},
                                                       const std::stop_token& stop_token = {});
 
 // Fails unless the overlay of `lower_names` in `layers_directory` would show exactly the layers of

@@ -10,11 +10,13 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string_view>
 
 #include "rackpool/result.h"
 #include "services/image/store.h"
 #include "services/mount/layers/id_mapping.h"
+#include "services/mount/layers/mount_layout.h"
 #include "services/mount/tree_record.h"
 
 namespace rackpool::mount {
@@ -22,8 +24,8 @@ namespace rackpool::mount {
 class DaxLayers;
 
 struct MountOptions {
-  // Holds the mount points and the list of attached trees. Created, accessible to its owner only,
-  // by the first attach.
+  // Holds the mount points. Created, accessible to its owner only, by the first attach. If it is
+  // deleted, the next server forgets all trees.
   std::filesystem::path directory;
   // Default: rackpool-mount-keeper, beside this program.
   std::filesystem::path keeper_program;
@@ -77,16 +79,14 @@ class MountServer {
   // Does what the first `attach` must do whatever its image is. That call reports any failure.
   void prepare_mount();
   // Attaches a chain that the tenant has pulled into the store. Idempotent, and cheap for an
-  // attached chain. The tree keeps its paths, across restarts too, while it has any owner. After
-  // an upgrade, a call gives a new tree, and the same owners keep the retired one too:
+  // attached chain. The tree keeps its paths, across restarts too, while it has any owner:
   //
   //   Owner          Gets                                   Keeps the tree
   //   tag            The layers, in the layer namespace     While `lock_tree` holds it, and then
   //                                                         for MountOptions::idle_timeout
   //   mount_command  The root, in the host's namespace      While it owns the image in the store
-  //   snapshotter    The layers, in the host's namespace    Until `release`, while an overlay has
-  //   it,
-  //                  for a limited time (host_mounts.h)     and for MountOptions::idle_timeout
+  //   snapshotter    The layers, in the host's namespace    Until `release`, while it has an
+  //                  for a limited time (host_mounts.h)     overlay, and for the idle timeout
   [[nodiscard]] Result<TreeMounts> attach(const TreeKey& key, image::Owner owner);
   // Replays the trace of an attached tree, unless that is done, for a container that may follow.
   void prepare_start(const TreeKey& key);
@@ -106,9 +106,10 @@ class MountServer {
 
   // Replaces each of `layer_paths` with an id-mapped mount of it. Idempotent for one `owner_id`.
   // The mounts expire like those of layers, or end with `unmap_ids`. An overlay
-  // of them is independent of that.
+  // of them is independent of that. They count towards the share of `tenant` (mount_share.h).
   [[nodiscard]] Status map_ids(std::uint64_t owner_id, const IdMap& users, const IdMap& groups,
-                               std::span<std::filesystem::path> layer_paths);
+                               std::span<std::filesystem::path> layer_paths,
+                               const std::string& tenant = {});
   void unmap_ids(std::uint64_t owner_id);
   // Removes the id-mapped mounts that an earlier server has left for any owner but `owner_ids`, so
   // that its id can be reused.
@@ -117,7 +118,7 @@ class MountServer {
   [[nodiscard]] MountCounters get_counters() const;
 
  private:
-  class State;
+  struct State;
   explicit MountServer(std::unique_ptr<State> state);
   std::unique_ptr<State> state_;
 };

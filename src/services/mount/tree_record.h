@@ -1,14 +1,10 @@
-// The record of an attached tree on the node's disk, from which the next server restores it.
+// The record of a tree, from which the next server restores it. It is a lease of Owner::tree.
 #pragma once
 
-#include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
-#include "core/base/file_descriptor.h"
-#include "services/mount/layers/mount_layout.h"
-#include "services/registry/digest.h"
+#include "services/image/catalog/lease_table.h"
 
 namespace rackpool::mount {
 
@@ -16,10 +12,21 @@ struct TreeKey {
   std::string tenant;
   // Computed from the manifest that the registry has given to the tenant.
   registry::Digest chain_id;
-  // Only MountServer sets it: the number of a retired tree of the chain. It is not stored.
-  std::uint64_t retired_tree_number = 0;
+
+  [[nodiscard]] image::LeaseKey make_lease_key(image::Owner holder) const {
+    return {.tenant = tenant, .chain_id = chain_id, .holder = holder};
+  }
 
   friend auto operator<=>(const TreeKey&, const TreeKey&) = default;
+};
+
+// A chain has one tree, unless a migration has found several paths of it.
+struct TreeId {
+  TreeKey key;
+  // Names the tree's paths.
+  std::uint64_t number = 0;
+
+  friend auto operator<=>(const TreeId&, const TreeId&) = default;
 };
 
 // One mounted layer of a tree.
@@ -29,36 +36,13 @@ struct LayerEntry {
   std::string identity;
 };
 
-// A directory with the files "key" and "layers", with an empty file "snapshotter" while a
-// snapshot uses the tree, and with an empty file "current" unless the tree is retired. Releases up
-// to 0.2.0 did not write that.
-class TreeRecord {
- public:
-  explicit TreeRecord(std::filesystem::path path);
+struct TreeRecord {
+  [[nodiscard]] static TreeRecord decode_lease(const image::ImageLease& lease);
+  [[nodiscard]] image::ImageLease encode_lease() const;
 
-  [[nodiscard]] Status write_key(const TreeKey& key) const;
-  // Makes the key, and so the tree's paths, survive a power loss. A restore can do without the
-  // list of layers. Thread-safe.
-  [[nodiscard]] Status sync_key(const TreeKey& key) const;
-  // Fails if the record is incomplete.
-  [[nodiscard]] Result<TreeKey> read_key() const;
-
-  // The top layer is first.
-  [[nodiscard]] Status write_layers(std::span<const LayerEntry> layers) const;
-  [[nodiscard]] Result<std::vector<LayerEntry>> read_layers() const;
-
-  [[nodiscard]] Status set_has_snapshot(bool has_snapshot);
-  [[nodiscard]] bool has_snapshot() const { return has_snapshot_; }
-  [[nodiscard]] Status set_is_current(bool is_current) const;
-  [[nodiscard]] bool is_current() const;
-  // Returns nullopt while `lock_tree` holds the tree, and otherwise a lock that makes it wait.
-  [[nodiscard]] std::optional<FileDescriptor> try_exclude_containers() const;
-
-  void remove() const;
-
- private:
-  std::filesystem::path path_;
-  bool has_snapshot_;
+  TreeId id;
+  // The top layer is first. Empty if the layers have no numbers yet.
+  std::vector<LayerEntry> layers;
 };
 
 }  // namespace rackpool::mount

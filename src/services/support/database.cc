@@ -12,10 +12,15 @@ namespace {
 
 // Disk space that the log keeps allocated, so that about 100 pages can change on a full disk.
 constexpr off_t kPreallocatedLogBytes = 512 << 10;
+constexpr std::size_t kMaxLogBytes = 4 << 20;
+// From SQLite's file format, for its page size of 4 KiB.
+constexpr std::size_t kLogHeaderBytes = 32;
+constexpr std::size_t kLogFrameBytes = 24 + 4096;
 
 // In the exclusive locking mode, SQLite maps no file, so a disk error cannot raise SIGBUS.
 constexpr const char* kConnectionSettings = R"(
   PRAGMA locking_mode = EXCLUSIVE;
+  PRAGMA page_size = 4096;
   PRAGMA synchronous = NORMAL;
   PRAGMA journal_mode = WAL;
   PRAGMA secure_delete = ON;
@@ -54,7 +59,7 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& pa
   RACKPOOL_TRY(database->connect());
   RACKPOOL_TRY(database->upgrade_schema(schema_scripts));
   const std::string log_path = path.native() + "-wal";
-  database->log_file_ = FileDescriptor(::open(log_path.c_str(), O_WRONLY | O_CLOEXEC));
+  database->log_file_ = FileDescriptor(::open(log_path.c_str(), O_RDWR | O_CLOEXEC));
   if (!database->log_file_) return make_system_error("cannot open " + log_path);
   database->preallocate_log();
   return database;
@@ -70,8 +75,8 @@ Status Database::connect() {
   // SQLite would take an empty file for a new database, and delete its log.
   struct stat file{};
   struct stat log{};
-  if (::stat(path_.c_str(), &file) == 0 && file.st_size == 0 &&
-      ::stat((path_.native() + "-wal").c_str(), &log) == 0 && log.st_size != 0) {
+  const bool is_new = ::stat(path_.c_str(), &file) == 0 && file.st_size == 0;
+  if (is_new && ::stat((path_.native() + "-wal").c_str(), &log) == 0 && log.st_size != 0) {
     return make_error(ErrorCode::corrupt,
                       concatenate("the database ", path_.native(), " is empty, but its log has ",
                                   log.st_size, " bytes"));
@@ -81,6 +86,14 @@ Status Database::connect() {
   // Closing then neither waits for the disk nor releases the log's preallocated blocks.
   RACKPOOL_TRY(
       check_result(sqlite3_db_config(connection_, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr)));
+  // The hook replaces automatic checkpoints, which would make a commit wait for the disk.
+  const auto record_commit = [](void* log_bytes, sqlite3*, const char*, int frame_count) {
+    *static_cast<std::size_t*>(log_bytes) = kLogHeaderBytes + frame_count * kLogFrameBytes;
+    return SQLITE_OK;
+  };
+  sqlite3_wal_hook(connection_, record_commit, &log_bytes_);
+  // A rollback journal for the first page would double the synchronisations of a first start.
+  if (is_new) RACKPOOL_TRY(run_script("PRAGMA journal_mode = OFF"));
   return run_script(kConnectionSettings);
 }
 
@@ -160,28 +173,67 @@ Status Database::run_transaction(const std::function<Status()>& body) {
   return run_script("COMMIT");
 }
 
+std::int64_t Database::get_change_count() {
+  const std::lock_guard lock(mutex_);
+  return sqlite3_total_changes64(connection_);
+}
+
 Status Database::sync_commits() {
   const std::lock_guard sync_lock(sync_mutex_);
-  std::unique_lock lock(mutex_);
-  const std::int64_t change_count = sqlite3_total_changes64(connection_);
-  lock.unlock();
+  RACKPOOL_TRY(sync_log());
+  const std::lock_guard lock(mutex_);
+  // The commits are durable without it, and the next call repeats it after a failure.
+  if (log_bytes_ >= kMaxLogBytes) std::ignore = checkpoint_log();
+  return {};
+}
+
+Status Database::purge_deleted_rows() {
+  const std::lock_guard sync_lock(sync_mutex_);
+  RACKPOOL_TRY(sync_log());
+  return checkpoint_log();
+}
+
+Status Database::sync_log() {
+  const std::int64_t change_count = get_change_count();
   if (change_count == synced_change_count_) return {};
-  if (has_sync_failed_ || ::fdatasync(log_file_.get()) != 0) {
-    // A checkpoint writes the log's cached pages again, to the database file.
-    has_sync_failed_ = true;
-    RACKPOOL_TRY(purge_deleted_rows());
-    has_sync_failed_ = false;
+  if (!unsynced_log_.empty()) {
+    const std::lock_guard lock(mutex_);
+    RACKPOOL_TRY(copy_unsynced_log());
+    // A write to part of an evicted page would read the lost block.
+    const std::string pages = unsynced_log_ + std::string(-log_bytes_ % ::getpagesize(), '\0');
+    if (::pwrite(log_file_.get(), pages.data(), pages.size(), 0) != std::ssize(pages))
+      return make_system_error("cannot write the log of " + path_.native());
   }
+  if (::fdatasync(log_file_.get()) != 0) {
+    auto error = make_system_error("cannot synchronise the log of " + path_.native());
+    RACKPOOL_TRY(copy_unsynced_log());
+    return error;
+  }
+  unsynced_log_ = {};
   // The database's directory may be new. SQLite has synchronised only its contents.
   if (synced_change_count_ < 0) RACKPOOL_TRY(sync_file(path_.parent_path() / ".."));
   synced_change_count_ = change_count;
   return {};
 }
 
-Status Database::purge_deleted_rows() {
+Status Database::copy_unsynced_log() {
   const std::lock_guard lock(mutex_);
+  std::string tail(log_bytes_ - unsynced_log_.size(), '\0');
+  if (::pread(log_file_.get(), tail.data(), tail.size(), std::ssize(unsynced_log_)) !=
+      std::ssize(tail)) {
+    return make_system_error("cannot read the log of " + path_.native());
+  }
+  unsynced_log_ += tail;
+  return {};
+}
+
+Status Database::checkpoint_log() {
+  const std::lock_guard lock(mutex_);
+  // A checkpoint copies frames without verifying them, so the disk must have all of them.
+  RACKPOOL_TRY(sync_log());
   RACKPOOL_TRY(check_result(sqlite3_wal_checkpoint_v2(
       connection_, nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr)));
+  log_bytes_ = 0;
   preallocate_log();
   // The first commit to an empty log synchronises the log's header. This one spares the next caller
   // that wait, and the next commit repeats it after a failure.

@@ -60,11 +60,14 @@ class Database {
   // other threads wait meanwhile. Transactions do not nest.
   [[nodiscard]] Status run_transaction(const std::function<Status()>& body);
 
-  // Makes all commits so far survive a power loss. Other threads' statements do not wait for it.
+  // Makes all commits so far survive a power loss. Other threads' statements wait for it only if
+  // the log has reached 4 MiB. Nothing else limits the log, so call it regularly.
   [[nodiscard]] Status sync_commits();
   // Does the same, and erases the bytes of deleted and replaced rows from the files. Call it after
   // deleting credentials. Other threads' statements wait for its three synchronisations.
   [[nodiscard]] Status purge_deleted_rows();
+  // Returns how many rows have been inserted, updated or deleted since `open`.
+  [[nodiscard]] std::int64_t get_change_count();
 
  private:
   explicit Database(std::filesystem::path path) : path_(std::move(path)) {}
@@ -74,6 +77,10 @@ class Database {
   [[nodiscard]] Status run_script(const std::string& sql);
   [[nodiscard]] Status check_result(int result_code) const;
   void preallocate_log() const;
+  // These three require `sync_mutex_`.
+  [[nodiscard]] Status sync_log();
+  [[nodiscard]] Status copy_unsynced_log();
+  [[nodiscard]] Status checkpoint_log();
 
   const std::filesystem::path path_;
   // SQLite's write-ahead log.
@@ -81,15 +88,18 @@ class Database {
 
   // Guards the two members below. It precedes `mutex_` in lock order.
   std::mutex sync_mutex_;
-  // The value of sqlite3_total_changes64 before the latest successful `sync_commits`.
+  // The value of `get_change_count` before the latest successful `sync_log`.
   std::int64_t synced_change_count_ = -1;
-  // After a failed fsync, the next one succeeds without writing the lost blocks.
-  bool has_sync_failed_ = false;
+  // The log's bytes, from a failed fsync until a successful one. The kernel takes the lost pages
+  // for clean: it may evict them, and the next fsync would succeed without writing them.
+  std::string unsynced_log_;
 
   // Guards the members below.
   std::recursive_mutex mutex_;
   sqlite3* connection_ = nullptr;
   std::size_t schema_version_ = 0;
+  // Up to the end of the latest commit.
+  std::size_t log_bytes_ = 0;
 };
 
 }  // namespace rackpool

@@ -1,23 +1,21 @@
 #include "services/image/catalog/catalog.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "core/base/errors.h"
 #include "services/image/storage/pool_access.h"
-#include "services/support/file_replacement.h"
-#include "services/support/files.h"
 
 namespace rackpool::image {
 namespace {
 
-std::string make_record_name(const ImageRecord& record) {
-  return make_name("image", {record.tenant, record.reference.to_string(),
-                             record.manifest_digest.to_hex(), record.encode_owner()});
-}
+// `record` is the result of encode_record. Only `load_records` reads the table.
+constexpr const char* kImagesSchema = R"(
+  CREATE TABLE images (
+    tenant BLOB NOT NULL, reference BLOB NOT NULL, manifest_digest BLOB NOT NULL,
+    record BLOB NOT NULL);
+  CREATE UNIQUE INDEX image_keys ON images (tenant, reference, manifest_digest);)";
 
 // The inverted byte keeps any layer or manifest from having the result as its digest.
 Digest hash_text(const std::string& text) {
@@ -58,36 +56,63 @@ bool has_same_credentials(const ImageRecord& first, const ImageRecord& second) {
   return first.keychain == second.keychain && first.auth_file == second.auth_file;
 }
 
+// Whether `record` has credentials that `replacement`, which may be null, lacks.
+bool loses_credentials(const ImageRecord& record, const ImageRecord* replacement) {
+  const bool has_credentials =
+      record.keychain != registry::Keychain() || record.retained_credentials;
+  return has_credentials && (replacement == nullptr || record.keychain != replacement->keychain ||
+                             record.retained_credentials != replacement->retained_credentials);
+}
+
 }  // namespace
 
+Catalog::RecordKey Catalog::make_record_key(const LeaseKey& key) {
+  return {key.tenant, key.reference, key.manifest_digest.to_string()};
+}
+
+ImageRecord& Catalog::Transaction::update_record(const ImageRecord& record) {
+  auto& updated = records[make_record_key(record.make_lease_key())];
+  if (!updated) updated = std::make_shared<ImageRecord>(record);
+  return *updated;
+}
+
 Status Catalog::load_records() {
-  std::error_code error;
-  const std::vector<std::filesystem::path> paths(
-      std::filesystem::directory_iterator(directory_, error), {});
-  if (error) {
-    return make_error(ErrorCode::io_error,
-                      concatenate("cannot list ", directory_, ": ", error.message()));
+  const std::filesystem::path path = directory_ / kDatabaseName;
+  const std::string schema = concatenate(kImagesSchema, LeaseTable::kSchema);
+  RACKPOOL_ASSIGN(database, Database::open(path, std::array{schema.c_str()}));
+  database_ = std::move(database);
+  RACKPOOL_ASSIGN(damaged_lease_count, leases_.load_leases(*database_));
+  damaged_lease_count_ = damaged_lease_count;
+  if (has_damaged_leases()) {
+    spdlog::error(
+        "{} has {} damaged leases, so this node keeps the images and mounts that it has now",
+        path.native(), damaged_lease_count_);
   }
-  for (const std::filesystem::path& path : paths) {
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file) return make_system_error(concatenate("cannot open ", path));
-    // The error may be transient, and a start without the record would delete its mounts.
-    RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
-    auto record = decode_record(bytes);
-    if (!record || make_record_name(*record) != path.filename()) {
-      spdlog::warn("deleting the incomplete or damaged image record {}", path.native());
-      std::filesystem::remove(path, error);
-      continue;
+  // The index has its own pages, so a damaged page of the table fails only the records in it.
+  RACKPOOL_ASSIGN(rows, database_->query_rows("SELECT rowid, tenant, reference, manifest_digest "
+                                              "FROM images INDEXED BY image_keys"));
+  for (const SqlRow& row : rows) {
+    const RecordKey key{row.at(1).bytes, row.at(2).bytes, row.at(3).bytes};
+    if (Result<ImageRecord> record = read_record(row.at(0).integer, key)) {
+      set_record(key, std::make_shared<ImageRecord>(std::move(*record)));
+      if (!has_damaged_leases()) deletion_candidates_.insert(key);
+    } else {
+      spdlog::error("cannot read the record of image {:?} of tenant {:?}; pull or remove it: {}",
+                    row.at(2).bytes, row.at(1).bytes, record.error().describe());
+      records_[key] = nullptr;
+      ++unreadable_record_count_;
     }
-    last_sequence_ = std::max(last_sequence_, record->sequence);
-    inherited_names_.insert(path.filename());
-    set_record(path.filename(), std::make_shared<ImageRecord>(*record));
-    // Version 0.1.0 stored the credentials of every registry.
-    const auto keychain =
-        client_.select_credentials(record->reference.repository.registry, record->keychain);
-    if (std::exchange(record->keychain, keychain) != keychain) std::ignore = store_record(*record);
   }
   return {};
+}
+
+Result<ImageRecord> Catalog::read_record(std::int64_t row_id, const RecordKey& key) const {
+  RACKPOOL_ASSIGN(rows,
+                  database_->query_rows("SELECT record FROM images WHERE rowid = ?", {row_id}));
+  auto record = rows.empty() ? std::nullopt : decode_record(rows[0].at(0).bytes);
+  if (record && make_record_key(record->make_lease_key()) == key) return std::move(*record);
+  return make_error(ErrorCode::corrupt,
+                    concatenate("row ", row_id, " of ", directory_ / kDatabaseName, " is damaged"));
 }
 
 std::uint64_t Catalog::allocate_sequence() {
@@ -96,172 +121,240 @@ std::uint64_t Catalog::allocate_sequence() {
 }
 
 Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
-  record.keychain =
-      client_.select_credentials(record.reference.repository.registry, record.keychain);
-  if (record.retained_credentials) record.retained_credentials->keychain = record.keychain;
-  const std::string name = make_record_name(record);
-  const std::lock_guard lock(mutex_);
-  RACKPOOL_TRY(share_credentials(record));
-  RACKPOOL_TRY(share_retained_credentials(record, name));
-  const auto versions = search_index(record.tenant, hash_reference(record.reference));
-  const bool has_moved =
-      !versions.empty() && versions[0]->manifest_digest != record.manifest_digest;
-  for (const RecordPointer& version : versions) {
-    if (has_moved) obsolete_names_.insert(make_record_name(*version));
-  }
-  const bool is_superseded = has_moved && versions[0]->sequence > record.sequence;
-  // The later pull's sequence number may be in memory only.
-  if (is_superseded) RACKPOOL_TRY(store_record(*versions[0]));
-  if (entries_.contains(name)) {
-    const ImageRecord& previous = *entries_[name].record;
-    record.sequence = std::max(record.sequence, previous.sequence);
+  const std::string& host = record.reference.repository.registry;
+  record.keychain = client_.select_credentials(host, record.keychain);
+  if (auto& retained = record.retained_credentials)
+    retained->keychain = client_.select_credentials(host, retained->keychain);
+  const LeaseKey lease_key = record.make_lease_key(record.owner);
+  const RecordKey key = make_record_key(lease_key);
+
+  const std::lock_guard write_lock(write_mutex_);
+  const auto entry = records_.find(key);
+  const RecordPointer previous = entry == records_.end() ? nullptr : entry->second;
+  Transaction transaction;
+  share_credentials(record, transaction);
+  share_retained_credentials(record, previous, transaction);
+  if (previous) {
+    record.sequence = std::max(record.sequence, previous->sequence);
     record.credentials_sequence =
-        std::max(record.credentials_sequence, previous.credentials_sequence);
+        std::max(record.credentials_sequence, previous->credentials_sequence);
   }
+  const auto latest = search_index(record.tenant, hash_reference(record.reference), 1);
+  const bool has_moved = !latest.empty() && latest[0]->manifest_digest != record.manifest_digest;
+  const bool is_superseded = has_moved && latest[0]->sequence > record.sequence;
+  if (is_superseded) {
+    // The later pull's sequence number may be in memory only.
+    transaction.update_record(*latest[0]);
+  } else if (has_moved) {
+    expire_earlier_tags(record, transaction);
+  }
+  transaction.leases.written_leases.push_back(
+      {lease_key,
+       is_superseded && record.owner == Owner::tag ? ImageLease::kExpired : ImageLease::kNoExpiry});
+  const bool has_new_owner = std::ranges::count(list_owners(record), record.owner) == 0;
+  const auto added = std::make_shared<ImageRecord>(std::move(record));
   // A repeated pull changes only the order, which is not worth a write on the start path.
-  if (entries_.contains(name) && !entries_[name].record->is_removed && !has_moved) {
-    set_record(name, std::make_shared<ImageRecord>(std::move(record)));
-  } else {
-    RACKPOOL_TRY(store_record(std::move(record)));
+  if (!previous || has_new_owner || has_moved || transaction.records.contains(key) ||
+      previous->config_digest != added->config_digest) {
+    transaction.records[key] = added;
   }
-  if (is_superseded) obsolete_names_.insert(name);
-  return entries_[name].acquire_hold();
+  RACKPOOL_TRY(commit_transaction(std::move(transaction)));
+  set_record(key, added);
+  return leases_.acquire_guard(lease_key);
 }
 
-std::shared_ptr<const void> Catalog::Entry::acquire_hold() {
-  std::shared_ptr<const void> pointer = hold.lock();
-  if (!pointer) hold = pointer = std::make_shared<char>();
-  return pointer;
+void Catalog::expire_earlier_tags(const ImageRecord& record, Transaction& transaction) const {
+  for (const RecordPointer& other : search_index(record.tenant, hash_reference(record.reference))) {
+    if (other->manifest_digest != record.manifest_digest &&
+        std::ranges::count(list_owners(*other), Owner::tag) != 0) {
+      transaction.leases.written_leases.push_back(
+          {other->make_lease_key(Owner::tag), ImageLease::kExpired});
+    }
+  }
 }
 
-std::shared_ptr<const void> Catalog::hold_record(std::string_view tenant, const Digest& chain_id) {
-  const RecordPointer record = find_record(tenant, chain_id);
-  if (!record) return nullptr;
-  const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(make_record_name(*record));
-  return entry == entries_.end() ? nullptr : entry->second.acquire_hold();
-}
-
-Status Catalog::share_credentials(ImageRecord& record) {
+void Catalog::share_credentials(ImageRecord& record, Transaction& transaction) const {
   const Digest repository = hash_repository(record);
   const auto latest = search_index(record.tenant, repository, 1);
-  if (latest.empty() || has_same_credentials(*latest[0], record)) return {};
+  if (latest.empty() || has_same_credentials(*latest[0], record)) return;
   const auto others = search_index(record.tenant, repository);
   const RecordPointer newest = std::ranges::max(others, {}, &ImageRecord::credentials_sequence);
   if (newest->credentials_sequence > record.credentials_sequence) {
     record.keychain = newest->keychain;
     record.auth_file = newest->auth_file;
     record.credentials_sequence = newest->credentials_sequence;
-    return {};
-  }
-  // The latest record is updated last, so that the next pull completes an interrupted update.
-  for (auto other = others.rbegin(); other != others.rend(); ++other) {
-    ImageRecord updated = **other;
-    updated.keychain = record.keychain;
-    updated.auth_file = record.auth_file;
-    RACKPOOL_TRY(store_record(std::move(updated)));
-  }
-  return {};
-}
-
-Status Catalog::share_retained_credentials(ImageRecord& record, const std::string& name) {
-  const auto entry = entries_.find(name);
-  const RecordPointer previous = entry == entries_.end() ? nullptr : entry->second.record;
-  if (!record.retained_credentials) {
-    if (previous && !previous->is_removed)
-      record.retained_credentials = previous->retained_credentials;
-    return {};
-  }
-  for (const RecordPointer& other : search_index(record.tenant, hash_repository(record))) {
-    if ((other != previous && !other->retained_credentials) ||
-        other->retained_credentials == record.retained_credentials) {
-      continue;
-    }
-    ImageRecord updated = *other;
-    updated.retained_credentials = record.retained_credentials;
-    RACKPOOL_TRY(store_record(std::move(updated)));
-  }
-  return {};
-}
-
-Status Catalog::store_record(ImageRecord record) {
-  const std::string name = make_record_name(record);
-  // A power loss must not replace a durable record with an empty file.
-  const bool is_durable = record.owner != Owner::tag && entries_.contains(name);
-  RACKPOOL_TRY(replace_file(directory_ / name, encode_record(record),
-                            is_durable ? Durability::power_loss : Durability::process_crash));
-  set_record(name, std::make_shared<ImageRecord>(std::move(record)));
-  unsynced_names_.insert(name);
-  ++change_count_;
-  return {};
-}
-
-void Catalog::set_record(const std::string& name, const RecordPointer& record) {
-  if (const RecordPointer previous = std::exchange(entries_[name].record, record)) {
-    for (const Digest& digest : list_index_digests(*previous)) {
-      index_.erase({digest, previous->tenant, previous->sequence});
-    }
-  }
-  if (!record) {
-    entries_.erase(name);
     return;
   }
-  for (const Digest& digest : list_index_digests(*record)) {
-    index_.try_emplace({digest, record->tenant, record->sequence}, record);
+  for (const RecordPointer& other : others) {
+    ImageRecord& updated = transaction.update_record(*other);
+    updated.keychain = record.keychain;
+    updated.auth_file = record.auth_file;
   }
 }
 
-Status Catalog::mark_removed(const ImageRecord& record) {
-  const std::string name = make_record_name(record);
-  const std::lock_guard lock(mutex_);
-  if (!entries_.contains(name)) return {};
-  ImageRecord updated = *entries_[name].record;
-  updated.is_removed = true;
-  obsolete_names_.insert(name);
-  return store_record(std::move(updated));
+void Catalog::share_retained_credentials(ImageRecord& record, const RecordPointer& previous,
+                                         Transaction& transaction) const {
+  if (!record.retained_credentials) {
+    if (previous && std::ranges::count(list_owners(*previous), Owner::snapshotter) != 0)
+      record.retained_credentials = previous->retained_credentials;
+    return;
+  }
+  for (const RecordPointer& other : search_index(record.tenant, hash_repository(record))) {
+    if ((other == previous || other->retained_credentials) &&
+        other->retained_credentials != record.retained_credentials) {
+      transaction.update_record(*other).retained_credentials = record.retained_credentials;
+    }
+  }
 }
 
-bool Catalog::is_obsolete(const ImageRecord& record) const {
-  const RecordPointer latest = search_index(record.tenant, hash_reference(record.reference), 1)[0];
-  return record.is_removed ||
-         (record.owner == Owner::tag && latest->manifest_digest != record.manifest_digest);
+Status Catalog::release_images(std::span<const LeaseKey> keys) {
+  const std::lock_guard write_lock(write_mutex_);
+  Transaction transaction;
+  for (const LeaseKey& key : keys) {
+    transaction.leases.removed_keys.push_back(key);
+    const auto entry = records_.find(make_record_key(key));
+    if (entry == records_.end()) continue;
+    const bool has_other_lease =
+        std::ranges::any_of(leases_.find_leases(key), [&](const ImageLease& lease) {
+          return lease.key.holder != Owner::process && std::ranges::count(keys, lease.key) == 0;
+        });
+    if (!entry->second) {
+      if (!has_other_lease) transaction.records[entry->first] = nullptr;
+    } else if (has_other_lease && key.holder == Owner::snapshotter &&
+               entry->second->retained_credentials) {
+      transaction.update_record(*entry->second).retained_credentials.reset();
+    }
+  }
+  return commit_transaction(std::move(transaction));
+}
+
+std::shared_ptr<const void> Catalog::guard_chain(std::string_view tenant, const Digest& chain_id) {
+  const std::lock_guard write_lock(write_mutex_);
+  return leases_.acquire_guard({std::string(tenant), chain_id});
+}
+
+bool Catalog::delete_unleased_records() {
+  leases_.erase_expired_leases();
+  const std::lock_guard write_lock(write_mutex_);
+  bool has_deleted = false;
+  for (const RecordKey& key : std::exchange(deletion_candidates_, {})) {
+    const auto entry = records_.find(key);
+    if (entry == records_.end() || !entry->second) continue;
+    Transaction transaction{{{key, nullptr}}};
+    bool is_guarded = false;
+    bool is_leased = false;
+    for (const ImageLease& lease : leases_.find_leases(entry->second->make_lease_key())) {
+      is_guarded |= lease.key.holder == Owner::process;
+      is_leased |= lease.key.holder != Owner::process && lease.expiry_time == ImageLease::kNoExpiry;
+      transaction.leases.removed_keys.push_back(lease.key);
+    }
+    if (is_leased) continue;
+    if (is_guarded || is_needed_by_chain(*entry->second) ||
+        !commit_transaction(std::move(transaction))) {
+      deletion_candidates_.insert(key);
+    } else {
+      has_deleted = true;
+    }
+  }
+  return has_deleted;
 }
 
 // The image's own chain needs one record from each repository. A chain of its lower layers needs
 // the record only if it has no other.
-bool Catalog::is_needed(const ImageRecord& record, const ChainPredicate& is_chain_open) const {
+bool Catalog::is_needed_by_chain(const ImageRecord& record) const {
+  const auto is_chain_leased = [&](const Digest& chain_id) {
+    return leases_.has_chain_lease(record.tenant, chain_id);
+  };
   const Digest chain_id = get_chain_id(record.layers);
   const auto is_replacement = [&](const RecordPointer& other) {
     return other->sequence > record.sequence && get_chain_id(other->layers) == chain_id &&
            other->reference.repository == record.reference.repository;
   };
-  return (is_chain_open(record.tenant, chain_id) &&
+  return (is_chain_leased(chain_id) &&
           std::ranges::none_of(search_index(record.tenant, chain_id), is_replacement)) ||
          std::ranges::any_of(record.layers, [&](const ImageLayer& layer) {
            const auto has_chain = [&](auto& other) { return !!other->find_chain(layer.chain_id); };
-           return is_chain_open(record.tenant, layer.chain_id) &&
+           return is_chain_leased(layer.chain_id) &&
                   std::ranges::count_if(search_index(record.tenant, layer.chain_id), has_chain) ==
                       1;
          });
 }
 
-bool Catalog::delete_obsolete_records(const ChainPredicate& is_chain_open,
-                                      bool includes_inherited) {
+Status Catalog::commit_transaction(Transaction transaction) {
+  std::function<Status()> write_rows = [&]() -> Status {
+    for (const auto& [key, record] : transaction.records) {
+      const auto& [tenant, reference, manifest_digest] = key;
+      RACKPOOL_TRY(
+          record ? database_->execute("REPLACE INTO images VALUES (?, ?, ?, ?)",
+                                      {tenant, reference, manifest_digest, encode_record(*record)})
+                 : database_->execute(
+                       "DELETE FROM images WHERE (tenant, reference, manifest_digest) = (?, ?, ?)",
+                       {tenant, reference, manifest_digest}));
+    }
+    return {};
+  };
+  if (transaction.records.empty()) write_rows = nullptr;
+  RACKPOOL_TRY(leases_.commit_changes(transaction.leases, write_rows));
+  for (const auto& [key, record] : transaction.records) {
+    if (const auto entry = records_.find(key); entry != records_.end()) {
+      if (!entry->second) --unreadable_record_count_;
+      if (!entry->second || loses_credentials(*entry->second, record.get()))
+        has_deleted_credentials_ = true;
+    }
+    set_record(key, record);
+  }
+  for (const LeaseKey& key : transaction.leases.removed_keys)
+    deletion_candidates_.insert(make_record_key(key));
+  for (const ImageLease& lease : transaction.leases.written_leases) {
+    if (lease.expiry_time == ImageLease::kExpired)
+      deletion_candidates_.insert(make_record_key(lease.key));
+  }
+  if (write_rows || !transaction.leases.removed_keys.empty()) ++change_count_;
+  return {};
+}
+
+Status Catalog::purge_credentials() {
+  const std::lock_guard lock(purge_mutex_);
+  if (!has_deleted_credentials_.exchange(false)) return {};
+  Status status = database_->purge_deleted_rows();
+  if (!status) has_deleted_credentials_ = true;
+  return status;
+}
+
+Status Catalog::checkpoint_if_idle() {
+  const std::int64_t change_count = database_->get_change_count();
+  if (std::exchange(observed_change_count_, change_count) != change_count ||
+      checkpointed_change_count_ == change_count) {
+    return {};
+  }
+  RACKPOOL_TRY(database_->purge_deleted_rows());
+  checkpointed_change_count_ = change_count;
+  return {};
+}
+
+void Catalog::set_record(const RecordKey& key, const RecordPointer& record) {
   const std::lock_guard lock(mutex_);
-  if (includes_inherited) obsolete_names_.merge(std::exchange(inherited_names_, {}));
-  const std::size_t entry_count = entries_.size();
-  std::erase_if(obsolete_names_, [&](const std::string& name) {
-    const Entry entry = entries_.at(name);
-    if (!is_obsolete(*entry.record)) return true;
-    if (!entry.hold.expired() || is_needed(*entry.record, is_chain_open)) return false;
-    if (::unlink((directory_ / name).c_str()) != 0 && errno != ENOENT) return false;
-    set_record(name, nullptr);
-    inherited_names_.erase(name);
-    unsynced_names_.insert(name);
-    ++change_count_;
-    return true;
-  });
-  return entries_.size() < entry_count;
+  if (const RecordPointer previous = std::exchange(records_[key], record)) {
+    for (const Digest& digest : list_index_digests(*previous)) {
+      index_.erase({digest, previous->tenant, previous->sequence});
+    }
+  }
+  if (!record) {
+    records_.erase(key);
+    return;
+  }
+  last_sequence_ = std::max(last_sequence_, record->sequence);
+  for (const Digest& digest : list_index_digests(*record)) {
+    index_.try_emplace({digest, record->tenant, record->sequence}, record);
+  }
+}
+
+std::vector<Owner> Catalog::list_owners(const ImageRecord& record) const {
+  std::vector<Owner> owners;
+  for (const ImageLease& lease : leases_.find_leases(record.make_lease_key())) {
+    if (lease.key.holder != Owner::process) owners.push_back(lease.key.holder);
+  }
+  return owners;
 }
 
 std::vector<RecordPointer> Catalog::search_index(std::string_view tenant, const Digest& digest,
@@ -284,6 +377,17 @@ std::vector<RecordPointer> Catalog::find_records(std::string_view tenant, const 
 std::vector<RecordPointer> Catalog::find_records(std::string_view tenant,
                                                  const registry::Reference& reference) const {
   return find_records(tenant, hash_reference(reference));
+}
+
+std::vector<RecordPointer> Catalog::find_layer_records(const Digest& digest) const {
+  std::vector<RecordPointer> records;
+  const std::lock_guard lock(mutex_);
+  for (auto entry = std::make_reverse_iterator(index_.upper_bound({digest, "", 0}));
+       entry != index_.rend() && std::get<Digest>(entry->first) == digest; ++entry) {
+    records.push_back(entry->second);
+  }
+  std::ranges::sort(records, std::greater(), &ImageRecord::sequence);
+  return records;
 }
 
 RecordPointer Catalog::find_record(std::string_view tenant, const Digest& chain_id) const {
@@ -315,42 +419,13 @@ std::vector<RecordPointer> Catalog::list_records() const {
   std::vector<RecordPointer> records;
   {
     const std::lock_guard lock(mutex_);
-    records.reserve(entries_.size());
-    for (const auto& [name, entry] : entries_) records.push_back(entry.record);
+    records.reserve(records_.size());
+    for (const auto& [key, record] : records_) {
+      if (record) records.push_back(record);
+    }
   }
   std::ranges::sort(records, {}, &ImageRecord::sequence);
   return records;
-}
-
-Status Catalog::sync_records() {
-  const std::lock_guard sync_lock(sync_mutex_);
-  std::unique_lock lock(mutex_);
-  for (; !unwritten_names_.empty(); unwritten_names_.erase(unwritten_names_.begin())) {
-    const auto entry = entries_.find(*unwritten_names_.begin());
-    if (entry == entries_.end()) continue;
-    // The name is in `unsynced_names_` too, so its fsync follows, outside `mutex_`.
-    RACKPOOL_TRY(replace_file(directory_ / entry->first, encode_record(*entry->second.record),
-                              Durability::process_crash));
-  }
-  std::set<std::string> names = std::exchange(unsynced_names_, {});
-  if (names.empty()) return {};
-  lock.unlock();
-  const auto sync_files = [&] {
-    for (const std::string& name : names) {
-      Status status = sync_file(directory_ / name);
-      if (status || has_error(status, ErrorCode::not_found)) continue;
-      const std::lock_guard failure_lock(mutex_);
-      unwritten_names_.insert(name);
-      if (std::has_single_bit(++sync_failure_count_))
-        spdlog::warn("an image record will be written again: {}", status.error().describe());
-      return status;
-    }
-    return sync_file(directory_);
-  };
-  Status status = sync_files();
-  lock.lock();
-  if (!status) unsynced_names_.merge(names);
-  return status;
 }
 
 }  // namespace rackpool::image

@@ -1,4 +1,5 @@
-// The records of the images that were pulled on this node, in memory and on the node's disk.
+// The records of the images that were pulled on this node, and their leases. Both are in memory and
+// in the database kDatabaseName.
 #pragma once
 
 #include <map>
@@ -6,46 +7,57 @@
 #include <set>
 
 #include "services/image/catalog/image_record.h"
+#include "services/image/catalog/lease_table.h"
 
 namespace rackpool::image {
 
-// Only `list_records` takes time in proportion to the number of records. Thread-safe.
+// A tenant has one record for each reference and manifest digest. A change survives a crash of the
+// process at once, and a power loss after `sync_records`. No lookup waits for the disk.
+// Thread-safe.
 class Catalog {
  public:
-  using ChainPredicate = std::function<bool(std::string_view tenant, const Digest& chain_id)>;
+  static constexpr const char* kDatabaseName = "records.db";
 
-  // `client` tells which credentials a record needs, and must outlive the catalog.
-  Catalog(std::filesystem::path directory, const registry::Client& client)
-      : directory_(std::move(directory)), client_(client) {}
+  // `client` tells which credentials a record needs. It and `clock` must outlive the catalog.
+  Catalog(std::filesystem::path directory, const registry::Client& client, Clock& clock)
+      : directory_(std::move(directory)), client_(client), leases_(clock) {}
 
-  // Precedes all other calls. Also deletes the files that a crash has left incomplete.
+  // Precedes all other calls. It skips an unreadable record or lease, and deletes neither.
   [[nodiscard]] Status load_records();
+  [[nodiscard]] bool has_unreadable_records() const { return unreadable_record_count_ != 0; }
+  // If so, any record or tree that was loaded may have a lease that the table lacks.
+  [[nodiscard]] bool has_damaged_leases() const { return damaged_lease_count_ != 0; }
+
+  // Only the catalog changes leases on images. Any caller may change those on chains.
+  [[nodiscard]] LeaseTable& get_leases() { return leases_; }
 
   // Returns a new value for ImageRecord::sequence or ImageRecord::credentials_sequence.
   [[nodiscard]] std::uint64_t allocate_sequence();
-  // Adds or replaces the record. The tenant's records of its repository all get the credentials of
-  // the one with the greatest `credentials_sequence`. While the result exists, the record is not
-  // deleted, even if it is obsolete.
+  // Adds or replaces the record, with a lease for `record.owner`. The leases of Owner::tag on
+  // earlier versions of its reference expire. The tenant's records of its repository all get the
+  // credentials of the one with the greatest `credentials_sequence`. Returns a guard of the record.
   [[nodiscard]] Result<std::shared_ptr<const void>> add_record(ImageRecord record);
-  [[nodiscard]] Status mark_removed(const ImageRecord& record);
-  // Deletes the obsolete records that no open chain needs, and returns whether there was any. A
-  // record is obsolete if it is removed, or if its owner is a tag that has a later version.
-  // Those that were obsolete when the catalog was loaded are kept unless `includes_inherited`.
-  [[nodiscard]] bool delete_obsolete_records(const ChainPredicate& is_chain_open,
-                                             bool includes_inherited);
+  // Ends leases on images. It deletes an unreadable record whose last lease this ends.
+  [[nodiscard]] Status release_images(std::span<const LeaseKey> keys);
+  // A record that `find_record` returns after this call is not deleted while the result exists.
+  [[nodiscard]] std::shared_ptr<const void> guard_chain(std::string_view tenant,
+                                                        const Digest& chain_id);
+  // Deletes the records that no lease keeps, and returns whether there was any.
+  [[nodiscard]] bool delete_unleased_records();
 
-  // Returns the tenant's records, removed ones too, that have `digest` as their manifest digest or
-  // as a layer's diffID or chain id. At most `max_count`, latest pull first.
+  // Returns the holders of the stored leases on `record`, whether or not those have expired.
+  [[nodiscard]] std::vector<Owner> list_owners(const ImageRecord& record) const;
+  // Returns the tenant's records, leased or not, that have `digest` as their manifest digest or as
+  // a layer's diffID or chain id. At most `max_count`, latest pull first.
   [[nodiscard]] std::vector<RecordPointer> find_records(std::string_view tenant,
                                                         const Digest& digest,
                                                         std::size_t max_count = SIZE_MAX) const;
   [[nodiscard]] std::vector<RecordPointer> find_records(std::string_view tenant,
                                                         const registry::Reference& reference) const;
+  // As `find_records`, for all tenants.
+  [[nodiscard]] std::vector<RecordPointer> find_layer_records(const Digest& digest) const;
   // Returns the tenant's most recently pulled image with this chain, or null.
   [[nodiscard]] RecordPointer find_record(std::string_view tenant, const Digest& chain_id) const;
-  // The result of `find_record`, if any, is not deleted while the returned pointer exists.
-  [[nodiscard]] std::shared_ptr<const void> hold_record(std::string_view tenant,
-                                                        const Digest& chain_id);
   // Returns the tenant's latest pull with credentials from the registry of `record`, or null.
   [[nodiscard]] RecordPointer find_latest_of_registry(const ImageRecord& record) const;
   // Returns `layer` as the tenant of `record` has last pulled it from the same repository.
@@ -53,53 +65,74 @@ class Catalog {
                                                             const ImageLayer& layer) const;
   // Returns all records, earliest pull first.
   [[nodiscard]] std::vector<RecordPointer> list_records() const;
-  // Increases whenever a record is written or deleted.
+  // Increases whenever a record, or a lease on an image, is written or deleted.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
-  // Makes the changes so far durable. A pull does not wait for that, because a container does not
-  // survive a power loss either.
-  [[nodiscard]] Status sync_records();
+  // Makes all changes so far durable. A pull for Owner::tag does not wait for that, because a
+  // container does not survive a power loss either.
+  [[nodiscard]] Status sync_records() { return database_->sync_commits(); }
+  // Erases from the disk the credentials that no record has any longer, if there are any.
+  [[nodiscard]] Status purge_credentials();
+  // Moves the log's commits to the database file, if there are any and none is newer than the
+  // previous call. SQLite would take damage in the log for its end, and report nothing. One thread
+  // calls it at a time.
+  [[nodiscard]] Status checkpoint_if_idle();
 
  private:
-  struct Entry {
-    RecordPointer record;
-    std::weak_ptr<const void> hold;
-
-    std::shared_ptr<const void> acquire_hold();
-  };
+  // The columns that identify a row of `images`: tenant, reference and manifest digest.
+  using RecordKey = std::tuple<std::string, std::string, std::string>;
   // A digest of the record, its tenant and its sequence number.
   using IndexKey = std::tuple<Digest, std::string_view, std::uint64_t>;
 
-  // These require `mutex_`.
+  struct Transaction {
+    // Null deletes the row.
+    std::map<RecordKey, std::shared_ptr<ImageRecord>> records;
+    LeaseChanges leases;
+
+    // Returns this transaction's version of `record`, which it will write.
+    ImageRecord& update_record(const ImageRecord& record);
+  };
+
+  [[nodiscard]] static RecordKey make_record_key(const LeaseKey& key);
+  [[nodiscard]] Result<ImageRecord> read_record(std::int64_t row_id, const RecordKey& key) const;
+  // Requires either mutex. The other functions require `write_mutex_`.
   [[nodiscard]] std::vector<RecordPointer> search_index(std::string_view tenant,
                                                         const Digest& digest,
                                                         std::size_t max_count = SIZE_MAX) const;
-  [[nodiscard]] Status share_credentials(ImageRecord& record);
-  // `name` is the file name of `record`.
-  [[nodiscard]] Status share_retained_credentials(ImageRecord& record, const std::string& name);
-  [[nodiscard]] Status store_record(ImageRecord record);
-  // Replaces the entry's record, in memory only. Null removes it.
-  void set_record(const std::string& name, const RecordPointer& record);
-  [[nodiscard]] bool is_obsolete(const ImageRecord& record) const;
-  [[nodiscard]] bool is_needed(const ImageRecord& record,
-                               const ChainPredicate& is_chain_open) const;
+  void share_credentials(ImageRecord& record, Transaction& transaction) const;
+  void share_retained_credentials(ImageRecord& record, const RecordPointer& previous,
+                                  Transaction& transaction) const;
+  void expire_earlier_tags(const ImageRecord& record, Transaction& transaction) const;
+  [[nodiscard]] Status commit_transaction(Transaction transaction);
+  // Replaces a record in memory only. Null removes it.
+  void set_record(const RecordKey& key, const RecordPointer& record);
+  [[nodiscard]] bool is_needed_by_chain(const ImageRecord& record) const;
 
   const std::filesystem::path directory_;
   const registry::Client& client_;
+  std::unique_ptr<Database> database_;
+  LeaseTable leases_;
+  std::size_t damaged_lease_count_ = 0;
+  std::atomic<std::size_t> unreadable_record_count_{0};
   std::atomic<std::uint64_t> change_count_{0};
-  // Makes sync_records wait for a call that has taken over its records.
-  std::mutex sync_mutex_;
+  // Makes `purge_credentials` wait for a call that has reset the flag below.
+  std::mutex purge_mutex_;
+  std::atomic<bool> has_deleted_credentials_{false};
+  // Database::get_change_count at the previous `checkpoint_if_idle`, and at its latest checkpoint.
+  // The first checkpoint also erases the credentials that a crashed process has deleted.
+  std::int64_t observed_change_count_ = 0;
+  std::int64_t checkpointed_change_count_ = -1;
+
+  // Orders the writers, which wait for the disk. It precedes `mutex_` in lock order.
+  std::mutex write_mutex_;
+  // Includes each record that has no unexpired stored lease.
+  std::set<RecordKey> deletion_candidates_;
+
+  // Guards the members below. A change of the first two holds `write_mutex_` too.
   mutable std::mutex mutex_;
-  // By file name.
-  std::map<std::string, Entry> entries_;
+  // The value is null for an unreadable record.
+  std::map<RecordKey, RecordPointer> records_;
   std::map<IndexKey, RecordPointer, std::greater<>> index_;
-  // Together these include the name of every obsolete record.
-  std::set<std::string> obsolete_names_;
-  std::set<std::string> inherited_names_;
-  std::set<std::string> unsynced_names_;
-  // After a failed fsync, the next one succeeds without writing, so these need a new file.
-  std::set<std::string> unwritten_names_;
-  std::uint64_t sync_failure_count_ = 0;
   std::uint64_t last_sequence_ = 0;
 };
 

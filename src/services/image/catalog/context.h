@@ -19,7 +19,7 @@ struct Context {
         client(registry_client),
         pool(node, stop_source.get_token()),
         tables(pool, options.directory / "tables", options.table_budget_bytes),
-        catalog(options.directory / "records", client) {}
+        catalog(options.directory, client, *options.clock) {}
 
   [[nodiscard]] std::uint64_t get_protected_quota_bytes() {
     return options.protected_quota_bytes != 0 ? options.protected_quota_bytes

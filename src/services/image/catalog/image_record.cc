@@ -41,6 +41,10 @@ std::optional<std::span<const ImageLayer>> ImageRecord::find_chain(const Digest&
   return std::span(layers.begin(), top + 1);
 }
 
+LeaseKey ImageRecord::make_lease_key(Owner holder) const {
+  return {tenant, get_chain_id(layers), reference.to_string(), manifest_digest, holder};
+}
+
 std::uint64_t ImageRecord::sum_compressed_bytes() const {
   std::uint64_t size = 0;
   for (const ImageLayer& layer : layers) size += layer.blob.size;
@@ -54,11 +58,6 @@ std::uint64_t ImageRecord::sum_distinct_blob_bytes() const {
     if (digests.insert(layer.blob.digest).second) size += layer.blob.size;
   }
   return size;
-}
-
-std::string ImageRecord::encode_owner() const {
-  if (owner == Owner::mount_command) return "mount " + reference.to_string();
-  return owner == Owner::snapshotter ? "containerd" : "";
 }
 
 // CBOR, because a tenant's name need not be UTF-8.
@@ -81,9 +80,8 @@ std::string encode_record(const ImageRecord& record) {
                 {"layers", std::move(layers)},
                 {"keychain", record.keychain.serialize()},
                 {"auth_file", record.auth_file.native()},
-                {"pin", record.encode_owner()},
-                {"sequence", record.sequence},
-                {"is_removed", record.is_removed}};
+                {"sequence", record.sequence}};
+  if (record.config_digest) document["config_digest"] = record.config_digest->to_string();
   if (const auto& retained = record.retained_credentials) {
     document["retained_keychain"] = retained->keychain.serialize();
     document["retained_auth_file"] = retained->auth_file.native();
@@ -93,15 +91,15 @@ std::string encode_record(const ImageRecord& record) {
   return encode_document(document);
 }
 
-// The members with a default are absent from the records of earlier releases.
+// The members with a default can be absent from a migrated record.
 std::optional<ImageRecord> decode_record(std::string_view bytes) try {
   const auto get_digest = [](const json& text) {
     return Digest::parse(text.get<std::string>()).value();
   };
   json document = json::from_cbor(bytes);
-  const json checksum = document.value("checksum", json());
-  if (document.erase("checksum") != 0 && checksum != hash_text(encode_document(document), 0))
-    return std::nullopt;
+  const json checksum = document.at("checksum");
+  document.erase("checksum");
+  if (checksum != hash_text(encode_document(document), 0)) return std::nullopt;
   ImageRecord record;
   document.at("tenant").get_to(record.tenant);
   record.reference =
@@ -115,12 +113,11 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
         registry::Keychain::parse(document.at("retained_keychain").get<std::string>()).value(),
         document.value("retained_auth_file", "")};
   }
-  for (const Owner owner : {Owner::mount_command, Owner::snapshotter, Owner::tag}) {
-    record.owner = owner;
-    if (document.at("pin") == record.encode_owner()) break;
+  if (document.contains("config_digest")) {
+    record.config_digest =
+        registry::ContentDigest::parse(document.at("config_digest").get<std::string>()).value();
   }
   document.at("sequence").get_to(record.sequence);
-  document.at("is_removed").get_to(record.is_removed);
   for (const json& layer : document.at("layers")) {
     ImageLayer& added = record.layers.emplace_back();
     added.blob.digest =

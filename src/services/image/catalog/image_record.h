@@ -2,7 +2,7 @@
 // image's chains here without asking the registry again.
 #pragma once
 
-#include "services/image/catalog/types.h"
+#include "services/image/catalog/lease_table.h"
 
 namespace rackpool::image {
 
@@ -24,21 +24,21 @@ struct ImageRecord {
   std::filesystem::path auth_file;
   // Set by a pull with PullRequest::retains_credentials, and replaced only by another one.
   std::optional<PullCredentials> retained_credentials;
+  // For whom the pull runs. It is not stored: the leases say who keeps the image.
   Owner owner = Owner::tag;
   // Greater for a pull that resolved its reference later. Unique.
   std::uint64_t sequence = 0;
   // Greater for credentials whose pull began later. It is not stored.
   std::uint64_t credentials_sequence = 0;
-  // Removed from the list, but kept because a chain may still need it.
-  bool is_removed = false;
+  // Absent from a migrated record.
+  std::optional<registry::ContentDigest> config_digest;
 
   // Returns the layers of the chain `chain_id`, or nullopt if it is not one of this image's.
   [[nodiscard]] std::optional<std::span<const ImageLayer>> find_chain(const Digest& chain_id) const;
+  [[nodiscard]] LeaseKey make_lease_key(Owner holder = Owner::tag) const;
   [[nodiscard]] std::uint64_t sum_compressed_bytes() const;
   // Counts a repeated blob once, since listing it again costs its author nothing.
   [[nodiscard]] std::uint64_t sum_distinct_blob_bytes() const;
-  // Returns `owner` as the record's file and its name have it.
-  [[nodiscard]] std::string encode_owner() const;
 };
 
 using RecordPointer = std::shared_ptr<const ImageRecord>;
@@ -48,7 +48,7 @@ void compute_chain_ids(std::span<ImageLayer> layers);
 [[nodiscard]] Digest get_chain_id(std::span<const ImageLayer> layers);
 
 [[nodiscard]] std::string encode_record(const ImageRecord& record);
-// Returns nullopt if `bytes` is malformed.
+// Returns nullopt if `bytes` is malformed or does not match its checksum.
 [[nodiscard]] std::optional<ImageRecord> decode_record(std::string_view bytes);
 
 }  // namespace rackpool::image

@@ -46,9 +46,8 @@ struct StoreOptions {
   // Whether this node maps the layer with that LayerTree::get_identity from pinned pages, which are
   // neither evicted nor refetched. If it is set, chains are opened without their tree tables.
   std::function<bool(const Digest&)> is_layer_mapped;
-  // Whether the chains that were open before a restart are open or held again. Until then, the
-  // records that were obsolete when the store was opened are kept.
-  std::function<bool()> are_chains_restored = [] { return true; };
+  // Times the expiry of leases. It must outlive the store.
+  Clock* clock = &get_system_clock();
 };
 
 enum class LayerState {
@@ -65,7 +64,8 @@ struct LayerProgress {
   LayerState state = LayerState::waiting;
 };
 
-// Who keeps a pulled image on this node. An image has one record for each of its owners.
+// Who holds an ImageLease. The first three lease one image, and a pull names one of them. The
+// others lease a chain.
 enum class Owner {
   // `rackpool pull` and `run`: until Store::remove_image, or until the tag names another version.
   tag,
@@ -73,6 +73,14 @@ enum class Owner {
   mount_command,
   // containerd: until Store::release_snapshotter_image.
   snapshotter,
+  // A tree of the mount server: until it is unmounted.
+  tree,
+  // containerd's snapshots above the chain: until the last is removed.
+  snapshot,
+  // The containers of a tree: until the idle timeout after the last. It is not stored.
+  container,
+  // A running call or an open Chain: while its guard exists. It is not stored.
+  process,
 };
 
 struct PullRequest {
@@ -103,7 +111,7 @@ struct ImageLayer {
   Digest chain_id;
   // The number of layers below this one.
   std::size_t index = 0;
-  // The layer's file contents. Zero in a record of version 0.1.0.
+  // The layer's file contents. Zero in some migrated records.
   std::uint64_t size_bytes = 0;
   std::uint64_t page_count = 0;
   // Whether the rack has downloaded the blob from this image's own repository.

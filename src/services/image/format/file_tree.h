@@ -70,8 +70,6 @@ class LayerTree {
 struct FileTree {
   // Bottom layer first.
   std::vector<LayerTree> layers;
-  // Whether it is from open_outdated_tree.
-  bool is_outdated = false;
 
   // Returns the indexes of the layers that overlayfs must merge, top layer first: at most
   // kMaxMountedLayerCount, with different identities.

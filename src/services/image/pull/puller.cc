@@ -87,7 +87,8 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
                      .auth_file = request.auth_file,
                      .owner = request.owner,
                      .sequence = context_.catalog.allocate_sequence(),
-                     .credentials_sequence = credentials_sequence};
+                     .credentials_sequence = credentials_sequence,
+                     .config_digest = resolved->config_digest};
   if (request.retains_credentials)
     record.retained_credentials = PullCredentials{request.keychain, request.auth_file};
   for (const registry::Layer& layer : resolved->layers) {

@@ -73,8 +73,8 @@ void send_descriptors(const FileDescriptor& connection) {
   ::sendmsg(connection.get(), &message.header, MSG_NOSIGNAL);
 }
 
-// The peer is the last process that called `listen`. Up to version 0.2.0 that is the node, whose
-// pid may have been reused.
+// The peer is the last process that called `listen`. Until the keeper has done so, that is the node
+// that started it, whose pid may have been reused.
 void resume_keeper(const FileDescriptor& connection) {
   ucred peer{};
   socklen_t size = sizeof peer;
@@ -202,8 +202,6 @@ Status remove_mount(const fs::path& directory, bool requires_rename) {
   }
   RACKPOOL_TRY(remove_mount_points(directory, std::array{std::string(kImagesName)}));
   ::unlink((directory / kLoopMarkerName).c_str());
-  // Version 0.1.0 had its FUSE mount here.
-  ::umount2((directory / kRootsName).c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW);
   if (std::vector<std::string> paths = list_mount_points(directory); !paths.empty()) {
     // Only a mounted path needs the namespace.
     const auto namespaces = create_mount_namespaces(directory).value_or(MountNamespaces{});

@@ -22,9 +22,7 @@ constexpr std::size_t kDeferredBufferBytes = 128;
 static_assert(kDeferredBufferBytes >= sizeof(fuse_in_header) + sizeof(fuse_read_in));
 // The file has this many bytes beyond its layout. Raise it when the meaning of a request changes,
 // so that a server never takes over a mount whose requests it cannot answer.
-constexpr std::size_t kJournalVersion = 3;
-// Version 3 only added the inode numbers of two-device images.
-constexpr std::size_t kOldestJournalVersion = 2;
+constexpr std::size_t kJournalVersion = 4;
 
 }  // namespace
 
@@ -75,12 +73,8 @@ Result<FileDescriptor> RequestJournal::create_file() {
 
 Result<std::unique_ptr<RequestJournal>> RequestJournal::open(const FileDescriptor& file) {
   if (struct stat status{}; ::fstat(file.get(), &status) != 0 ||
-                            std::cmp_less(status.st_size, sizeof(Layout) + kOldestJournalVersion) ||
-                            std::cmp_greater(status.st_size, sizeof(Layout) + kJournalVersion)) {
+                            std::cmp_not_equal(status.st_size, sizeof(Layout) + kJournalVersion)) {
     return make_error(ErrorCode::corrupt, "the FUSE request journal has another version's layout");
-  }
-  if (::ftruncate(file.get(), sizeof(Layout) + kJournalVersion) != 0) {
-    return make_system_error("set the version of the FUSE request journal");
   }
   void* address =
       ::mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);

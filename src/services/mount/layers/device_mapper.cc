@@ -123,13 +123,12 @@ Result<OpenDevice> DeviceMapper::create_device(std::string_view name_prefix,
     add_target("striped", size, "1 8 " + source + "0");
   };
   add_extents();
-  // Version 0.1.0 would retain only the pin of each target's first segment. It cannot parse this
-  // unused target, and then releases no pin.
-  add_filler(kBlockBytes);
   if (copy.offset != 0) {
-    if (offset > copy.offset) {
-      return make_error(ErrorCode::full, concatenate("the layer's device has ", offset,
-                                                     " bytes, more than ", copy.offset));
+    // At least one filler separates the two copies.
+    if (offset >= copy.offset) {
+      return make_error(ErrorCode::full,
+                        concatenate("the layer's device has ", offset,
+                                    " bytes, but its copy starts at ", copy.offset));
     }
     const std::uint64_t max_size =
         std::max(kBlockBytes, copy.filler_bytes / kBlockBytes * kBlockBytes);

@@ -132,10 +132,10 @@ Status rename_mount_point(const FileDescriptor& directory, std::string& path) {
 }  // namespace
 
 Result<FileDescriptor> lock_tree(const TreeLayout& tree) {
-  const fs::path path = tree.get_record();
-  FileDescriptor record(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (record && ::flock(record.get(), LOCK_SH) == 0 && ::access(path.c_str(), F_OK) == 0) {
-    return record;
+  const fs::path path = tree.get_state_directory();
+  FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (directory && ::flock(directory.get(), LOCK_SH) == 0 && ::access(path.c_str(), F_OK) == 0) {
+    return directory;
   }
   return make_system_error(concatenate("lock ", path));
 }

@@ -12,8 +12,7 @@
 
 namespace rackpool::mount {
 
-// Added to a layer's number, it names the layer's relocated image (inode_relocation.h). Only the
-// mounts of releases up to 0.2.0 use an image without it.
+// Added to a layer's number, it names the layer's relocated image (inode_relocation.h).
 inline constexpr std::uint64_t kRelocatedFlag = std::uint64_t{1} << 61;
 // Added too, it names the layer's two-device image. That differs only by a device table, which maps
 // both copies of the metadata after block 0 to the second device.

@@ -21,9 +21,8 @@ inline constexpr int kRandomBitCount = 32;
 inline constexpr const char* kRootsName = "root";
 // A file that exists once a layer has needed a loop device.
 inline constexpr const char* kLoopMarkerName = "uses-loop-devices";
-// Has a record, which is a directory, for each tree. A shared flock on a record keeps the tree
-// attached.
-inline constexpr const char* kRecordsName = "trees";
+// Has a state directory for each tree. A shared flock on that keeps the tree attached.
+inline constexpr const char* kTreesName = "trees";
 
 // The paths of one attached tree.
 struct TreeLayout {
@@ -33,7 +32,9 @@ struct TreeLayout {
   }
 
   [[nodiscard]] std::filesystem::path get_root() const { return directory / kRootsName / name; }
-  [[nodiscard]] std::filesystem::path get_record() const { return directory / kRecordsName / name; }
+  [[nodiscard]] std::filesystem::path get_state_directory() const {
+    return directory / kTreesName / name;
+  }
   [[nodiscard]] std::filesystem::path get_layers_directory() const {
     return directory / kLayersName;
   }

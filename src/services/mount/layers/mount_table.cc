@@ -64,8 +64,9 @@ std::set<std::uint64_t> list_overlaid_trees(const fs::path& directory) {
 
 bool has_bind_mount_of_root(const TreeLayout& tree) {
   const fs::path marker = fs::path(kLayersName) / tree.get_marker_name();
-  // A namespace can have a copy of all the host's mounts, which is no use of the tree. A volume
-  // with the same suffix differs from a copy in the directory that is its mount point.
+  // A namespace with the host's root can have a copy of all the host's mounts, which is no use of
+  // the tree. Under any other root, a copy cannot be told from a volume, so it counts as one.
+  const std::set host_roots{read_root_location("/proc/self"), read_root_location("/proc/1")};
   const std::string root_suffix = concatenate('/', kRootsName, '/', tree.name);
   const auto host_locations = list_mount_point_locations("/proc/self", root_suffix);
   const auto is_volume = [&](const fs::path& process_directory, const MountEntry& mount) {
@@ -75,6 +76,8 @@ bool has_bind_mount_of_root(const TreeLayout& tree) {
         read_root_mount(process_directory).get_option("mode") == "700") {
       return false;
     }
+    if (!host_roots.contains(read_root_location(process_directory))) return true;
+    // A volume with the same suffix differs from a copy in the directory that is its mount point.
     return !host_locations.empty() &&
            !std::ranges::includes(host_locations,
                                   list_mount_point_locations(process_directory, root_suffix));

@@ -37,8 +37,8 @@ class ContainerRootCache {
 // namespace.
 [[nodiscard]] std::set<std::uint64_t> list_overlaid_trees(const std::filesystem::path& directory);
 
-// Whether any process has a mount of the tree's root other than a copy of the host's, such as a
-// volume. It reads the table of every mount namespace.
+// Whether any process has a mount of the tree's root that may be a volume, and not just a copy of
+// the host's. It reads the table of every mount namespace.
 [[nodiscard]] bool has_bind_mount_of_root(const TreeLayout& tree);
 
 }  // namespace rackpool::mount

@@ -95,6 +95,15 @@ std::vector<MountEntry> read_open_file_mounts(const std::filesystem::path& proce
   return mounts;
 }
 
+std::string read_root_location(const std::filesystem::path& process_directory) {
+  std::ifstream table(process_directory / "mountinfo");
+  for (std::string line, id, device, root, mount_point; std::getline(table, line);) {
+    std::istringstream(line) >> id >> id >> device >> root >> mount_point;
+    if (mount_point == "/") return device + root;
+  }
+  return {};
+}
+
 std::set<std::string> list_mount_point_locations(const std::filesystem::path& process_directory,
                                                  const std::string& suffix) {
   struct Mount {

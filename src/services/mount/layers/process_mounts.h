@@ -30,6 +30,8 @@ struct MountEntry {
 // Returns the mounts of the first 1,024 descriptors that are open files, with only `options` set.
 [[nodiscard]] std::vector<MountEntry> read_open_file_mounts(
     const std::filesystem::path& process_directory);
+// Returns the device number of the root's file system, followed by the root's path within that.
+[[nodiscard]] std::string read_root_location(const std::filesystem::path& process_directory);
 // For each mount point that ends with `suffix`, returns the device number of the file system that
 // contains it, followed by its path within that file system.
 [[nodiscard]] std::set<std::string> list_mount_point_locations(

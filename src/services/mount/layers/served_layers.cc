@@ -34,21 +34,19 @@ void ServedLayers::add_tree(const std::shared_ptr<const Tree>& tree) {
     // Any user may answer another's reads.
     RACKPOOL_ASSERT(layer.get_tree().get_identity() == files.layers[index].get_identity());
     current = std::make_shared<const ServedLayer>(std::move(layer));
-    if (!tree->is_retired) numbers_[files.layers[index].get_identity()] = number;
+    numbers_[files.layers[index].get_identity()] = number;
   }
   layers_changed_.notify_all();
 }
 
-std::vector<std::uint64_t> ServedLayers::remove_tree(const Tree& tree) {
+void ServedLayers::remove_tree(const Tree& tree) {
   const image::FileTree& files = tree.chain.get_tree();
-  std::vector<std::uint64_t> unused_numbers;
   const std::scoped_lock lock(mutex_);
   for (const std::uint32_t index : files.list_mounted_layers()) {
     const std::uint64_t number = tree.layer_numbers[index];
     ServedLayer layer = *layers_.at(number);
     std::erase_if(layer.users, [&](const LayerUser& user) { return user.tree.get() == &tree; });
     if (layer.users.empty()) {
-      unused_numbers.push_back(number);
       layers_.erase(number);
       const auto entry = numbers_.find(files.layers[index].get_identity());
       if (entry != numbers_.end() && entry->second == number) numbers_.erase(entry);
@@ -56,7 +54,6 @@ std::vector<std::uint64_t> ServedLayers::remove_tree(const Tree& tree) {
       layers_[number] = std::make_shared<const ServedLayer>(std::move(layer));
     }
   }
-  return unused_numbers;
 }
 
 std::shared_ptr<const ServedLayer> ServedLayers::find_layer(std::uint64_t number) const {
@@ -67,25 +64,53 @@ std::shared_ptr<const ServedLayer> ServedLayers::find_layer(std::uint64_t number
 
 void ServedLayers::begin_restore(std::uint64_t number) {
   const std::scoped_lock lock(mutex_);
-  expected_numbers_.insert(number);
+  std::shared_ptr<ExpectedLayer>& layer = expected_layers_[number];
+  if (!layer) layer = std::make_shared<ExpectedLayer>(retry_timeout_);
+  ++layer->restore_count;
 }
 
 void ServedLayers::end_restore(std::uint64_t number) {
   const std::scoped_lock lock(mutex_);
-  expected_numbers_.extract(number);
+  if (--expected_layers_.at(number)->restore_count == 0) expected_layers_.erase(number);
   layers_changed_.notify_all();
 }
 
 bool ServedLayers::is_layer_expected(std::uint64_t number) const {
   const std::shared_lock lock(mutex_);
-  return expected_numbers_.contains(number);
+  return expected_layers_.contains(number);
 }
 
 std::shared_ptr<const ServedLayer> ServedLayers::wait_for_layer(std::uint64_t number) {
-  std::shared_lock lock(mutex_);
-  layers_changed_.wait(
-      lock, [&] { return layers_.contains(number) || !expected_numbers_.contains(number); });
+  const TimePoint arrival_time = std::chrono::steady_clock::now();
+  std::unique_lock lock(mutex_);
+  if (expected_layers_.contains(number)) {
+    const std::shared_ptr<ExpectedLayer> layer = expected_layers_.at(number);
+    const auto has_wait_ended = [&, failure_count = layer->failure_count] {
+      return layers_.contains(number) || layer->restore_count == 0 ||
+             layer->failure_count != failure_count;
+    };
+    if (!layer->timeout.has_expired(arrival_time, {}, arrival_time)) {
+      ++layer->waiting_read_count;
+      layers_changed_.wait_until(lock, add_saturating(arrival_time, retry_timeout_),
+                                 has_wait_ended);
+      --layer->waiting_read_count;
+    }
+    if (!layers_.contains(number)) layer->timeout.record_expiry(std::chrono::steady_clock::now());
+  }
   return layers_.contains(number) ? layers_.at(number) : nullptr;
+}
+
+bool ServedLayers::has_waiting_read(std::uint64_t number) const {
+  const std::shared_lock lock(mutex_);
+  return expected_layers_.contains(number) && expected_layers_.at(number)->waiting_read_count != 0;
+}
+
+void ServedLayers::fail_waiting_reads(std::uint64_t number) {
+  const std::scoped_lock lock(mutex_);
+  ExpectedLayer& layer = *expected_layers_.at(number);
+  // Another tree with the layer may still be restored.
+  if (layer.restore_count == 1) ++layer.failure_count;
+  layers_changed_.notify_all();
 }
 
 std::uint64_t ServedLayers::find_number(const image::Digest& identity) const {

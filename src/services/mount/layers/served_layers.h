@@ -12,6 +12,7 @@
 
 #include "services/image/store.h"
 #include "services/mount/layers/inode_relocation.h"
+#include "services/support/retry_timeout.h"
 
 namespace rackpool::mount {
 
@@ -22,9 +23,6 @@ struct Tree {
   image::Chain chain;
   // For each layer of the chain, its ServedLayer::number, or 0 if it is not mounted.
   std::vector<std::uint64_t> layer_numbers;
-  // A retired tree serves only the users that it had before an upgrade, because its tables or its
-  // inode numbers may be wrong. No other tree gets its layers' mounts.
-  bool is_retired = false;
 };
 
 struct LayerUser {
@@ -56,27 +54,44 @@ struct ServedLayer {
 // Thread-safe. A change replaces a ServedLayer, so that readers need no lock to use one.
 class ServedLayers {
  public:
+  // `retry_timeout` is StoreOptions::retry_timeout.
+  explicit ServedLayers(Duration retry_timeout = {}) : retry_timeout_(retry_timeout) {}
+
   void add_tree(const std::shared_ptr<const Tree>& tree);
-  // Returns the numbers of the layers that no other tree uses, which are no longer served.
-  [[nodiscard]] std::vector<std::uint64_t> remove_tree(const Tree& tree);
+  // The layers that no other tree uses are then no longer served.
+  void remove_tree(const Tree& tree);
 
   // Returns null if no layer has this number.
   [[nodiscard]] std::shared_ptr<const ServedLayer> find_layer(std::uint64_t number) const;
-  // Returns 0 if only retired trees have a layer with this identity.
+  // Returns 0 if no layer has this identity.
   [[nodiscard]] std::uint64_t find_number(const image::Digest& identity) const;
 
   // A layer is expected while a tree that has it is being restored. The calls are counted.
   void begin_restore(std::uint64_t number);
   void end_restore(std::uint64_t number);
   [[nodiscard]] bool is_layer_expected(std::uint64_t number) const;
-  // As find_layer, but it waits while the layer is expected.
+  // As find_layer, but it waits while the layer is expected, up to the retry timeout.
   [[nodiscard]] std::shared_ptr<const ServedLayer> wait_for_layer(std::uint64_t number);
+  [[nodiscard]] bool has_waiting_read(std::uint64_t number) const;
+  // Ends the calls of `wait_for_layer` for this layer, and their immediate repeats.
+  void fail_waiting_reads(std::uint64_t number);
 
  private:
+  struct ExpectedLayer {
+    explicit ExpectedLayer(Duration retry_timeout) : timeout(retry_timeout) {}
+
+    std::size_t restore_count = 0;
+    std::size_t waiting_read_count = 0;
+    // The calls of `fail_waiting_reads`.
+    std::uint64_t failure_count = 0;
+    image::RetryTimeout timeout;
+  };
+
+  const Duration retry_timeout_;
   mutable std::shared_mutex mutex_;
   std::map<std::uint64_t, std::shared_ptr<const ServedLayer>> layers_;
   std::map<image::Digest, std::uint64_t> numbers_;
-  std::multiset<std::uint64_t> expected_numbers_;
+  std::map<std::uint64_t, std::shared_ptr<ExpectedLayer>> expected_layers_;
   std::condition_variable_any layers_changed_;
 };
 

@@ -36,7 +36,7 @@ constexpr std::array kMountDelays{1ms, 4ms};
 std::vector<std::string> read_path_list(const TreeLayout& tree) {
   std::ifstream list;
   for (auto elapsed = 0ms; elapsed < kListTimeout; elapsed += kListPollInterval) {
-    if (list.open(tree.get_record() / kPathListName); list) break;
+    if (list.open(tree.get_state_directory() / kPathListName); list) break;
     std::this_thread::sleep_for(kListPollInterval);
   }
   std::vector<std::string> paths;
@@ -62,7 +62,7 @@ void look_up_paths(std::span<const std::string> paths, const std::filesystem::pa
 Status write_path_list(const TreeLayout& tree, std::span<const std::string> paths) {
   std::string text;
   for (const std::string& path : paths) text.append(path).push_back('\0');
-  return replace_file(tree.get_record() / kPathListName, text, Durability::process_crash);
+  return replace_file(tree.get_state_directory() / kPathListName, text, Durability::process_crash);
 }
 
 void look_up_listed_paths(const TreeLayout& tree, const std::filesystem::path& root) {
