@@ -30,7 +30,22 @@ LockQueue::Waiter::~Waiter() {
   }
 }
 
+bool LockQueue::is_reservation_check_due(std::uint64_t name_hash, Duration period) {
+  UseTimes& times = get_use_times(name_hash);
+  const TimePoint now = runtime_.get_time();
+  if (times.release_time.load(std::memory_order_relaxed) > now - period)
+    return times.reservation_check_time.load(std::memory_order_relaxed) <= now - period;
+  times.reservation_check_time.store(now, std::memory_order_relaxed);
+  return false;
+}
+
+void LockQueue::record_reservation_check(std::uint64_t name_hash) {
+  get_use_times(name_hash).reservation_check_time.store(runtime_.get_time(),
+                                                        std::memory_order_relaxed);
+}
+
 void LockQueue::notify_release(std::uint64_t name_hash) {
+  get_use_times(name_hash).release_time.store(runtime_.get_time(), std::memory_order_relaxed);
   const std::lock_guard lock(mutex_);
   const auto entry = waiters_.find(name_hash);
   if (entry != waiters_.end()) entry->second.front()->event_.notify_all();

@@ -40,6 +40,10 @@ class LockQueue {
   explicit LockQueue(Runtime& runtime) : runtime_(runtime) {}
 
   void notify_release(std::uint64_t name_hash);
+  // Whether this node has released the lock within `period`, and has been retaking it for `period`
+  // without a look at its LockReservation. Other locks can influence the result.
+  [[nodiscard]] bool is_reservation_check_due(std::uint64_t name_hash, Duration period);
+  void record_reservation_check(std::uint64_t name_hash);
   // The number of locks that have a waiter, each of which is polled.
   [[nodiscard]] std::size_t count_polled_locks();
   // May also return true because of another lock.
@@ -48,11 +52,20 @@ class LockQueue {
   }
 
  private:
+  struct UseTimes {
+    std::atomic<TimePoint> release_time{TimePoint::min()};
+    std::atomic<TimePoint> reservation_check_time{TimePoint::min()};
+  };
+
+  UseTimes& get_use_times(std::uint64_t name_hash) {
+    return use_times_[name_hash % use_times_.size()];
+  }
   std::atomic<std::uint32_t>& get_starving_count(std::uint64_t name_hash) {
     return starving_counts_[name_hash % starving_counts_.size()];
   }
 
   std::array<std::atomic<std::uint32_t>, 256> starving_counts_{};
+  std::array<UseTimes, 256> use_times_;
   Runtime& runtime_;
   Mutex mutex_;
   // No list is empty.

@@ -2,6 +2,7 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/locks/lock_grants.h"
+#include "core/locks/lock_reservation.h"
 #include "core/membership/memory_loss.h"
 #include "core/node/access.h"
 #include "core/node/retry_limit.h"
@@ -40,13 +41,20 @@ namespace {
 using namespace std::chrono_literals;
 using Outcome = LockTable::Attempt::Outcome;
 
+// A waiter tries to reserve the lock once in this time, and a node that retakes the lock looks for
+// a reservation as often.
+Duration get_reservation_period(const Member& member) {
+  return member.layout.parameters.renew_deadline / 16;
+}
+
 // Sleeps until the first waiter's next attempt. Until it starves, only one release wakes it: under
 // contention the releasing thread has the lock again by then, and has paid for the wake-up.
 class Poller {
  public:
-  Poller(Member& member, LockQueue::Waiter& waiter)
+  Poller(Member& member, LockQueue::Waiter& waiter, LockReservation& reservation)
       : member_(member),
         waiter_(waiter),
+        reservation_(reservation),
         tick_(member.layout.parameters.tick_interval),
         backoff_(member.runtime, std::min<Duration>(20us, tick_), tick_) {}
 
@@ -55,6 +63,11 @@ class Poller {
     const Duration backoff_delay = backoff_.get_next_delay();
     const Duration delay = std::min(limit, backoff_delay + get_rate_limit_delay());
     if (sleep_duration_ >= tick_ / 4) waiter_.mark_starving();
+    const Duration period = get_reservation_period(member_);
+    if ((sleep_duration_ + delay) / period != sleep_duration_ / period &&
+        member_.lock_queue.count_polled_locks() <= kMaxReservationCount) {
+      reservation_.try_acquire();
+    }
     sleep_duration_ += delay;
     if (was_woken_ && !waiter_.is_starving()) return member_.runtime.sleep_for(delay);
     waiter_.get_event().wait(ticket, delay);
@@ -63,6 +76,9 @@ class Poller {
   void back_off() { backoff_.sleep(); }
 
  private:
+  // Of one node, so that reservations leave entries for the load locks.
+  static constexpr std::size_t kMaxReservationCount = 64;
+
   // Limits the node to about kPollsPerTick, but notices a release well within the lease.
   [[nodiscard]] Duration get_rate_limit_delay() const {
     constexpr std::int64_t kPollsPerTick = 16;
@@ -73,6 +89,7 @@ class Poller {
 
   Member& member_;
   LockQueue::Waiter& waiter_;
+  LockReservation& reservation_;
   Duration tick_;
   Backoff backoff_;
   Duration sleep_duration_{};
@@ -90,24 +107,31 @@ class Acquisition {
   // A fenced holder's extension ends within the lease, so only `stop_token` ends the wait for that.
   Status wait_for_lock(SectionStack& sections, Duration timeout,
                        const std::stop_token& stop_token) {
-    if (!member_.lock_queue.has_starving_waiter(state_.name_hash) &&
-        try_acquire() == Outcome::acquired)
-      return {};
     const TimePoint deadline = add_saturating(member_.runtime.get_time(), timeout);
+    // A wait inside a read section would get the node fenced.
+    bool may_wait = !sections.is_open();
+    LockReservation reservation(member_.load_locks, state_.name_hash);
+    const auto try_acquire_in_turn = [&] {
+      if (may_wait && !reservation.is_held())
+        wait_for_reservation(reservation, deadline, stop_token);
+      return try_acquire();
+    };
+    if (!member_.lock_queue.has_starving_waiter(state_.name_hash) &&
+        try_acquire_in_turn() == Outcome::acquired)
+      return {};
     LockQueue::Waiter waiter(member_.lock_queue, state_.name_hash);
-    Poller poller(member_, waiter);
+    Poller poller(member_, waiter, reservation);
     const std::stop_callback on_stop(stop_token, [&] { waiter.get_event().notify_all(); });
     RetryLimit limit(member_, sections);
     ContentionLimit contention_limit(member_);
-    // A wait inside a read section would get the node fenced.
-    bool may_wait = !sections.is_open();
     while (true) {
       const std::uint32_t ticket = waiter.get_event().get_ticket();
       const bool is_first = waiter.is_first();
       may_wait = may_wait && !stop_token.stop_requested();
       const Duration remaining = may_wait ? deadline - member_.runtime.get_time() : Duration{};
       // A waiter never times out without an attempt of its own.
-      const Outcome outcome = is_first || remaining <= Duration{} ? try_acquire() : Outcome::held;
+      const Outcome outcome =
+          is_first || remaining <= Duration{} ? try_acquire_in_turn() : Outcome::held;
       if (outcome == Outcome::acquired) return {};
       // An attempt on a detached port finds the lock held or contended.
       if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
@@ -151,6 +175,21 @@ class Acquisition {
   }
 
  private:
+  // The wait covers the longest poll interval of the reservation's holder, which may be paused.
+  void wait_for_reservation(LockReservation& reservation, TimePoint deadline,
+                            const std::stop_token& stop_token) {
+    const Duration period = get_reservation_period(member_);
+    if (!member_.lock_queue.is_reservation_check_due(state_.name_hash, period)) return;
+    deadline = std::min(deadline, member_.runtime.get_time() + 3 * period);
+    const Duration tick = member_.layout.parameters.tick_interval;
+    if (member_.runtime.get_time() + tick > deadline) return;
+    while (member_.runtime.get_time() + tick <= deadline && !stop_token.stop_requested() &&
+           reservation.is_held_by_another_thread()) {
+      member_.runtime.sleep_for(tick);
+    }
+    member_.lock_queue.record_reservation_check(state_.name_hash);
+  }
+
   Outcome try_acquire() {
     is_extended_ = false;
     const std::optional<std::uint64_t> loss_signal =
