@@ -12,6 +12,7 @@ import pytest
 from container_fixtures import (  # noqa: F401
     create_registry, generate_bytes, push_shell_image, requires_containers, run_shell, start_shell)
 from image_builder import build_image, build_layer
+from node_records import list_image_records
 from rack_driver import EXIT_FULL, block_fsync, wait_until
 from registry_fixtures import Registry, encode_auth
 
@@ -47,8 +48,8 @@ def read_node_files(rack):
 
 
 def count_node_files(rack):
-    return sum(len(os.listdir(rack.directory / "nodes/0/images" / name))
-               for name in ("records", "tables"))
+    table_names = os.listdir(rack.directory / "nodes/0/images/tables")
+    return len(list_image_records(rack)) + len(table_names)
 
 
 def time_failing_read(path):
@@ -97,7 +98,7 @@ def test_images_are_listed_or_their_node_is_named_while_values_fill_the_index(ma
         images, tenants = (rack.run_command(name, check=False) for name in ("images", "tenants"))
     finally:
         hidden_path.rename(socket_path)
-    assert (images.returncode, tenants.returncode) == (EXIT_FULL, 0)
+    assert (images.returncode, tenants.returncode) == (EXIT_FULL, EXIT_FULL)
     assert common.encode() in images.stdout
     assert "node 1 are omitted" in images.stderr and "node 1 are omitted" in tenants.stderr
 

@@ -86,11 +86,7 @@ class ImagesCommand : public Command {
     } else {
       print_image_table(images);
     }
-    std::ranges::for_each(reply.omitted_node_ids, report_omitted_node);
-    if (reply.omitted_node_ids.empty()) return 0;
-    return make_error(
-        ErrorCode::full,
-        "the list is incomplete; run 'rackpool images --node N' on each omitted node's machine");
+    return check_complete(reply).map([] { return 0; });
   }
 
  private:

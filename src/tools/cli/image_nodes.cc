@@ -13,8 +13,12 @@ namespace {
 // Each paused node occupies a thread until its timeout.
 constexpr std::size_t kMaxThreadCount = 32;
 
-RackReply parse_rack_reply(daemon::Message list) {
-  RackReply reply;
+bool is_node_down(const Result<daemon::Message>& reply) {
+  return has_error(reply, ErrorCode::unavailable) || has_error(reply, ErrorCode::fenced);
+}
+
+RackReply parse_rack_reply(const Status& publication_status, daemon::Message list) {
+  RackReply reply{.publication_status = publication_status};
   for (daemon::Message& element : list) {
     if (element.is_number()) {
       reply.omitted_node_ids.push_back(element.get<NodeId>());
@@ -68,9 +72,15 @@ Result<daemon::Message> request_list(const GlobalOptions& options, NodeId node_i
   return std::move(list);
 }
 
-void report_omitted_node(NodeId node_id) {
-  std::cerr << "rackpool: the images of node " << static_cast<std::uint32_t>(node_id)
-            << " are omitted, because values leave no space in the pool for their list\n";
+Status check_complete(const RackReply& reply) {
+  for (const NodeId node_id : reply.omitted_node_ids) {
+    std::cerr << "rackpool: the images of node " << static_cast<std::uint32_t>(node_id)
+              << " are omitted, because values leave no space in the pool for their list\n";
+  }
+  if (reply.omitted_node_ids.empty()) return reply.publication_status;
+  return make_error(
+      ErrorCode::full,
+      "the list is incomplete; run 'rackpool images --node N' on each omitted node's machine");
 }
 
 Result<RackReply> query_rack_images(const GlobalOptions& options, const daemon::Message& request) {
@@ -78,21 +88,22 @@ Result<RackReply> query_rack_images(const GlobalOptions& options, const daemon::
   RACKPOOL_ASSIGN(replies, call_image_nodes(options, {{"operation", "publish_images"}}));
   // A node without images is asked last, because it would have to open its store.
   std::vector<NodeId> node_ids = rack::list_local_nodes(rack);
+  Status publication_status;
   for (const NodeReply& reply : replies) {
     const bool is_available = reply.result || has_error(reply.result, ErrorCode::full);
     if (!is_available) {
       std::cerr << "rackpool: the list may omit the images of node "
                 << static_cast<std::uint32_t>(reply.node_id) << ": "
                 << reply.result.error().describe() << '\n';
+      if (!is_node_down(reply.result)) publication_status = tl::unexpected(reply.result.error());
     }
     std::erase(node_ids, reply.node_id);
     if (is_available) node_ids.insert(node_ids.begin(), reply.node_id);
   }
   for (const NodeId node_id : node_ids) {
     Result<daemon::Message> reply = request_list(options, node_id, request);
-    if (!has_error(reply, ErrorCode::unavailable) && !has_error(reply, ErrorCode::fenced)) {
-      return std::move(reply).map(parse_rack_reply);
-    }
+    if (!is_node_down(reply))
+      return std::move(reply).map(std::bind_front(parse_rack_reply, publication_status));
   }
   return make_error(ErrorCode::unavailable, "no node on this machine is available");
 }

@@ -24,10 +24,12 @@ struct RackReply {
   daemon::Message entries = daemon::Message::array();
   // The nodes whose lists of images have no space in the pool.
   std::vector<NodeId> omitted_node_ids;
+  // The error of a live node that could not publish its list for another reason.
+  Status publication_status;
 };
 
-// Names `node_id`, one of RackReply::omitted_node_ids, on standard error.
-void report_omitted_node(NodeId node_id);
+// Fails unless `reply` covers every live node. Names each omitted node on standard error.
+[[nodiscard]] Status check_complete(const RackReply& reply);
 
 // Has the nodes on this machine publish their images, and requests a list from one that is
 // available. Names each node whose images may be out of date on standard error.

@@ -131,7 +131,6 @@ class TenantsCommand : public Command {
     RACKPOOL_ASSIGN(usage_by_tenant, count_values(node));
     RACKPOOL_ASSIGN(image_tenants,
                     query_rack_images(options, {{"operation", "list_image_tenants"}}));
-    std::ranges::for_each(image_tenants.omitted_node_ids, report_omitted_node);
     for (const daemon::Message& entry : image_tenants.entries) {
       usage_by_tenant[entry.at("tenant")].image_bytes = entry.at("resident_bytes");
     }
@@ -140,7 +139,7 @@ class TenantsCommand : public Command {
       return tenant.second.value_bytes + tenant.second.image_bytes;
     });
     std::cout << (prints_json_ ? format_json(tenants) : format_text(tenants));
-    return 0;
+    return check_complete(image_tenants).map([] { return 0; });
   }
 
  private:
