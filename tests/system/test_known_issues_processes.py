@@ -6,7 +6,6 @@ Only `expect_promise` raises the expected exception, so a failed set-up fails th
 import os
 import signal
 import subprocess
-import sys
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -16,7 +15,6 @@ import pytest
 from expected_failures import expect_promise, mark_known_issue
 from known_issue_fixtures import run_with_timeout
 from rack_driver import IS_SANITIZED, SOURCE_DIRECTORY, needs_root, wait_until
-from test_lock_command import get_supervisor_pid
 from test_native_failover import LIBC, PTRACE_DETACH, PTRACE_SEIZE
 from test_tcp_fork_and_exit import LIBRARY
 
@@ -73,34 +71,14 @@ def test_second_stall_of_all_nodes_does_not_count_against_a_lease(make_rack):
                    f"node 1 was fenced: {after}")
 
 
-@mark_known_issue("Each process of `lock` forwards its own copy of the signal.", strict=False)
-def test_signal_to_both_lock_processes_reaches_the_command_once(make_rack):
-    # Real-time signals are queued, and delivered in order. SIGRTMIN + 1 ends the count.
-    source = ("import signal;"
-              "numbers = [signal.SIGRTMIN, signal.SIGRTMIN + 1];"
-              "signal.pthread_sigmask(signal.SIG_BLOCK, numbers);"
-              "signal.alarm(30);"
-              "print(flush=True);"
-              "print(len(list(iter(lambda: signal.sigwait(numbers), numbers[1]))))")
-    rack = make_rack(1, "16MiB")
-    with rack.spawn_command("lock", "name", "--", sys.executable, "-c", source) as holder:
-        assert holder.stdout.readline() == b"\n"
-        for pid in (get_supervisor_pid(holder), holder.pid):
-            os.kill(pid, signal.SIGRTMIN)
-        holder.send_signal(signal.SIGRTMIN + 1)
-        signal_count = int(holder.stdout.read())
-    assert signal_count >= 1
-    expect_promise(signal_count == 1, f"the command received {signal_count} signals")
-
-
 @pytest.mark.deadline
 @pytest.mark.skipif(IS_SANITIZED, reason="the client cannot load a sanitized library")
-@mark_known_issue("An ending thread waits for at most 3 s.", strict=False)
+@mark_known_issue("An ending thread waits for at most 3 s.", strict=True)
 def test_thread_frees_no_openssl_state_during_a_slow_cleanup(make_rack, tmp_path):
     rack, program = make_rack(1, "16MiB", transport="tcp"), tmp_path / "client"
     subprocess.run(["cc", "-o", program, "-I", SOURCE_DIRECTORY / "include",
                     SOURCE_DIRECTORY / "tests/system/data/end_thread_during_openssl_cleanup.c",
-                    "-DCLEANUP_DURATION_MS=4000", "-pthread", "-ldl", "-lcrypto"], check=True)
+                    "-DCLEANUP_DURATION_MS=20000", "-pthread", "-ldl", "-lcrypto"], check=True)
     exit_code = run_with_timeout([program, LIBRARY, rack.directory], 30)
     assert exit_code in (0, 2)
     expect_promise(exit_code == 0, "a thread freed OpenSSL's memory during the cleanup")

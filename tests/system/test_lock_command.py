@@ -141,10 +141,9 @@ def test_command_that_job_control_stops_keeps_its_lock(rack):
     assert (holder.communicate(b"resumed")[0], holder.returncode) == (b"resumed", 0)
 
 
-@pytest.mark.parametrize("flags", [[], ["--no-trace"]])
-def test_background_process_outlives_a_normal_exit(rack, flags):
+def test_background_process_outlives_a_normal_exit(rack):
     script = "sleep 60 >/dev/null 2>&1 & echo $!"
-    pid = int(rack.run_command("lock", *flags, "name", "--", "sh", "-c", script).stdout)
+    pid = int(rack.run_command("lock", "name", "--", "sh", "-c", script).stdout)
     wait_until(lambda: get_process_state(pid) == "S")
     assert "TracerPid:\t0\n" in Path(f"/proc/{pid}/status").read_text()
     os.kill(pid, signal.SIGKILL)

@@ -1,16 +1,17 @@
 """`rackpool lock` behaves like its command, and none of that command's processes outlives it."""
 
+import itertools
 import os
 import pty
 import signal
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
-from rack_driver import EXIT_UNAVAILABLE, is_running, wait_until
+from rack_driver import EXIT_UNAVAILABLE, is_running, needs_root, wait_until
 from test_lock_command import get_process_state, get_supervisor_pid, start_holder
 
 START_DAEMON = "setsid sleep 60 >/dev/null 2>&1 & echo $!"
@@ -72,16 +73,28 @@ def test_background_process_of_a_nested_lock_outlives_a_normal_exit(rack, monkey
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_untraced_descendants_die_with_the_supervisor(rack, read_pid, signal_number):
-    command = rack.build_command("lock", "--no-trace", "name", "--", "sh", "-c",
+def test_descendants_die_with_the_supervisor(rack, read_pid, signal_number):
+    command = rack.build_command("lock", "name", "--", "sh", "-c",
                                  f"{START_DAEMON}; echo $PPID; cat")
     with subprocess.Popen(["sh", "-c", f'{START_DAEMON}; exec "$@"', "sh", *command],
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
         unrelated_pid, pid = read_pid(holder.stdout), read_pid(holder.stdout)
         os.kill(int(holder.stdout.readline()), signal_number)
         assert holder.wait(timeout=30) == EXIT_UNAVAILABLE
-        assert not is_running(pid)
+        assert_dead_before_next_holder(rack, pid)
         assert is_running(unrelated_pid)
+
+
+def test_descendants_die_with_both_lock_processes(rack, read_pid):
+    with rack.spawn_command("lock", "name", "--", "sh", "-c",
+                            f"{START_DAEMON}; echo $PPID; exec cat") as holder:
+        pid, supervisor_pid = read_pid(holder.stdout), read_pid(holder.stdout)
+        # SIGSTOP keeps each process from reacting to the other's death.
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            holder.send_signal(signal_number)
+            with suppress(ProcessLookupError):
+                os.kill(supervisor_pid, signal_number)
+        assert_dead_before_next_holder(rack, pid)
 
 
 def test_paused_client_loses_its_lock(rack):
@@ -189,40 +202,25 @@ def test_background_process_dies_only_if_a_signal_ends_the_command(
         assert not is_running(pid)
 
 
-@pytest.fixture
-def unkillable_command(make_rack, read_pid):
-    """Returns a rack, a client that has lost its lock, and the pid of a command of another uid."""
-    if os.geteuid() != 0:
-        pytest.skip("a change of uid needs root")
+@needs_root
+def test_command_of_another_uid_dies_before_the_next_holder(make_rack, read_pid):
     rack = make_rack(nodes=2)
-    command = rack.build_command("lock", "--no-trace", "name", "--", "setpriv", "--reuid=60002",
+    command = rack.build_command("lock", "name", "--", "setpriv", "--reuid=60002",
                                  "sh", "-c", "echo $$; exec sleep 300 >/dev/null 2>&1")
     with subprocess.Popen(["setpriv", "--bounding-set=-kill", "--inh-caps=-kill", *command],
                           stdout=subprocess.PIPE, stderr=subprocess.PIPE) as holder:
         try:
             pid = read_pid(holder.stdout)
             os.kill(rack.get_node_status(0)["pid"], signal.SIGKILL)
-            yield rack, holder, pid
+            assert_dead_before_next_holder(rack, pid)
+            assert holder.wait(timeout=30) == EXIT_UNAVAILABLE
         finally:
             holder.kill()
 
 
-def test_lost_lock_reports_a_command_that_it_cannot_kill(unkillable_command):
-    _, holder, pid = unkillable_command
-    _, errors = holder.communicate(timeout=30)
-    assert holder.returncode == EXIT_UNAVAILABLE
-    assert f"no permission to kill process {pid}," in errors.decode()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="With --no-trace, a command can take a uid that `lock` cannot signal.")
-def test_command_of_another_uid_dies_before_the_next_holder(unkillable_command):
-    rack, _, pid = unkillable_command
-    assert_dead_before_next_holder(rack, pid)
-
-
-@pytest.mark.parametrize("prefix", [[], ["setsid"]])
-def test_signals_to_the_group_and_to_each_process_arrive_once(rack, prefix):
+@contextmanager
+def start_signal_counter(rack, prefix, round_count):
+    """Yields the client, and a function that returns the SIGRTMIN count since its last call."""
     # Real-time signals are queued, and delivered in order. SIGRTMIN + 1 ends each count.
     source = ("import signal;"
               "numbers = [signal.SIGRTMIN, signal.SIGRTMIN + 1];"
@@ -230,12 +228,37 @@ def test_signals_to_the_group_and_to_each_process_arrive_once(rack, prefix):
               "signal.alarm(30);"
               "print(flush=True);"
               "[print(len(list(iter(lambda: signal.sigwait(numbers), numbers[1]))), flush=True)"
-              " for _ in range(6)]")
+              f" for _ in range({round_count})]")
     command = rack.build_command("lock", "name", "--", *prefix, sys.executable, "-c", source)
     with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as holder:
+        def count_signals():
+            holder.send_signal(signal.SIGRTMIN + 1)
+            return int(holder.stdout.readline())
+
         assert holder.stdout.readline() == b"\n"
+        yield holder, count_signals
+    assert holder.returncode == 0
+
+
+@pytest.mark.parametrize("prefix", [[], ["setsid"]])
+def test_signals_to_the_group_and_to_each_process_arrive_once(rack, prefix):
+    with start_signal_counter(rack, prefix, 6) as (holder, count_signals):
         for pid in [-holder.pid, holder.pid, get_supervisor_pid(holder)] * 2:
             os.kill(pid, signal.SIGRTMIN)
-            holder.send_signal(signal.SIGRTMIN + 1)
-            assert holder.stdout.readline() == b"1\n", pid
-    assert holder.returncode == 0
+            assert count_signals() == 1, pid
+
+
+def test_signal_to_both_lock_processes_reaches_the_command_once(rack):
+    with start_signal_counter(rack, [], 2) as (holder, count_signals):
+        for pids in itertools.permutations([get_supervisor_pid(holder), holder.pid]):
+            for pid in pids:
+                os.kill(pid, signal.SIGRTMIN)
+            assert count_signals() == 1, pids
+
+
+@pytest.mark.parametrize("prefix", [[], ["setsid"]])
+def test_repeated_signals_to_the_group_arrive_once_each(rack, prefix):
+    with start_signal_counter(rack, prefix, 1) as (holder, count_signals):
+        for _ in range(5):
+            os.killpg(holder.pid, signal.SIGRTMIN)
+        assert count_signals() == 5

@@ -13,10 +13,6 @@ class LockCommand : public Command {
   void add_options(CLI::App& parser) override {
     parser.add_option("NAME", name_, "The lock's name; each tenant has its own locks")->required();
     add_duration_option(parser, "--timeout", timeout_, "Fail if the lock is not free in time");
-    parser.add_flag(
-        "--no-trace", is_untraced_,
-        "For debuggers and setuid programs. Descendants of COMMAND then survive if both "
-        "processes of 'rackpool lock' are stopped or killed");
     parser.footer(
         "rackpool lock NAME -- COMMAND... exits with the code of COMMAND. If the lock is lost, it\n"
         "kills COMMAND and its descendants and exits with 4. COMMAND gets the lock's fencing\n"
@@ -38,7 +34,7 @@ class LockCommand : public Command {
                                                 {"timeout_ns", timeout_.count()}}));
     ::setenv("RACKPOOL_FENCING_TOKEN", grant.at("fencing_token").dump().c_str(), 1);
     LockLease lease(client);
-    Result<int> exit_code = supervise_command(options.trailing_arguments, lease, !is_untraced_);
+    Result<int> exit_code = supervise_command(options.trailing_arguments, lease);
     if (!has_error(exit_code, ErrorCode::fenced)) return exit_code;
     return make_error(ErrorCode::fenced, concatenate("lock '", escape_text(name_),
                                                      "' was lost while the command ran: ",
@@ -47,7 +43,6 @@ class LockCommand : public Command {
 
  private:
   std::string name_;
-  bool is_untraced_ = false;
   Duration timeout_ = Duration::max();
 };
 

@@ -35,52 +35,33 @@ constexpr long kTraceOptions = PTRACE_O_EXITKILL | PTRACE_O_TRACEFORK | PTRACE_O
   ::_exit(error.code == ErrorCode::not_found ? kNoSuchProgramExitCode : kCannotExecuteExitCode);
 }
 
-}  // namespace
-
 std::set<pid_t> list_children() {
   std::ifstream file("/proc/thread-self/children");
   return {std::istream_iterator<pid_t>(file), std::istream_iterator<pid_t>()};
 }
+
+}  // namespace
 
 bool has_children() {
   siginfo_t event{};
   return ::waitid(P_ALL, 0, &event, WEXITED | WNOHANG | WNOWAIT | __WALL) == 0;
 }
 
-// A subreaper inherits the children of each process that it kills.
-std::set<pid_t> kill_descendants_except(const std::set<pid_t>& spared_pids) {
-  std::set<pid_t> surviving_pids;
-  while (true) {
-    std::set<pid_t> pids = list_children();
-    for (const pid_t pid : spared_pids) pids.erase(pid);
-    for (const pid_t pid : surviving_pids) pids.erase(pid);
-    if (pids.empty()) return surviving_pids;
-    std::vector<pid_t> killed_pids;
-    for (const pid_t pid : pids) {
-      if (::kill(pid, SIGKILL) == 0) {
-        killed_pids.push_back(pid);
-      } else if (::waitpid(pid, nullptr, __WALL | WNOHANG) != pid) {
-        surviving_pids.insert(pid);
-      }
-    }
-    for (const pid_t pid : killed_pids) ::waitpid(pid, nullptr, __WALL);
-  }
-}
-
 Result<ProcessTree> ProcessTree::create(const std::vector<std::string>& arguments,
-                                        const sigset_t& signal_mask, bool is_traced) {
+                                        const sigset_t& signal_mask) {
   RACKPOOL_ASSIGN(pipe, create_pipe());
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   // A fork would be traced by the tracer of this process, such as an outer `rackpool lock`.
-  const auto pid = static_cast<pid_t>(::syscall(
-      SYS_clone, SIGCHLD | (is_traced ? CLONE_UNTRACED : 0), nullptr, nullptr, nullptr, nullptr));
+  const auto pid = static_cast<pid_t>(
+      ::syscall(SYS_clone, SIGCHLD | CLONE_UNTRACED, nullptr, nullptr, nullptr, nullptr));
   if (pid < 0) return make_system_error("cannot start the command");
   if (pid == 0) {
     pipe.writer = {};
     execute_command(arguments, signal_mask, pipe.reader.get());
   }
-  if (is_traced && ::ptrace(PTRACE_SEIZE, pid, nullptr, kTraceOptions) != 0) {
-    return make_system_error("cannot trace the command (see --no-trace)");
+  if (::ptrace(PTRACE_SEIZE, pid, nullptr, kTraceOptions) != 0) {
+    return make_system_error(
+        "cannot trace the command; 'rackpool lock' needs ptrace to end its descendants");
   }
   return ProcessTree(pid, std::move(pipe.writer));
 }

@@ -18,20 +18,15 @@ namespace rackpool::cli {
 // The shell's exit code for a command that a signal ended is this plus the signal's number.
 inline constexpr int kSignalExitCodeBase = 128;
 
-// These three require a process with one thread.
-[[nodiscard]] std::set<pid_t> list_children();
-// Also counts traced processes and zombies.
+// Also counts traced processes and zombies. The process must have one thread.
 [[nodiscard]] bool has_children();
-// Kills and reaps the children of a subreaper and their descendants, except `spared_pids`. Returns
-// the children that this process has no permission to kill, and does not wait for those.
-[[nodiscard]] std::set<pid_t> kill_descendants_except(const std::set<pid_t>& spared_pids);
 
 // The process must have one thread and no other children.
 class ProcessTree {
  public:
   // Creates the command's process, which waits for `start_command`. It gets `signal_mask`.
   [[nodiscard]] static Result<ProcessTree> create(const std::vector<std::string>& arguments,
-                                                  const sigset_t& signal_mask, bool is_traced);
+                                                  const sigset_t& signal_mask);
 
   void start_command();
   // Empty once the command has ended.

@@ -8,14 +8,14 @@
 
 #include <array>
 #include <fstream>
-#include <map>
-#include <span>
 
 #include "core/base/errors.h"
 #include "core/base/priority_boost.h"
+#include "services/support/clock.h"
 #include "services/support/process.h"
 #include "tools/cli/group_signal_detector.h"
 #include "tools/cli/process_tree.h"
+#include "tools/cli/signal_deduplicator.h"
 
 namespace rackpool::cli {
 namespace {
@@ -126,13 +126,16 @@ class Supervisor {
     signalfd_siginfo client_signal{};
     const bool has_client_signal = ::read(signal_pipe_, &client_signal, sizeof client_signal) > 0;
     // A signal to the group has reached this process before the client, so it is handled first.
-    std::array<signalfd_siginfo, NSIG> signals{};
-    const ssize_t size =
-        std::max<ssize_t>(::read(signal_descriptor_, signals.data(), sizeof signals), 0);
-    for (const signalfd_siginfo& signal : std::span(signals).first(size / sizeof signals[0]))
+    bool has_own_signal = false;
+    signalfd_siginfo signal{};
+    // The bound keeps a flood of signals from delaying the lease's renewal.
+    for (int count = 0; count < NSIG && ::read(signal_descriptor_, &signal, sizeof signal) > 0;
+         ++count) {
+      has_own_signal = true;
       handle_own_signal(signal);
+    }
     if (has_client_signal) handle_client_signal(client_signal);
-    return has_client_signal || size > 0;
+    return has_client_signal || has_own_signal;
   }
 
   void handle_own_signal(const signalfd_siginfo& signal) {
@@ -142,22 +145,19 @@ class Supervisor {
     if (number == SIGCHLD || number == SIGCONT || is_stop_signal(number)) return;
     const bool is_for_group = group_signal_detector_.consume_group_signal(number);
     if (is_terminal_group_signal(signal)) return;
-    if (is_for_group) {
-      group_senders_[number] = signal.ssi_pid;
-    } else {
+    if (deduplicator_.add_supervisor_copy({number, signal.ssi_pid}, is_for_group,
+                                          get_system_clock().get_time()))
       forward_signal(number);
-    }
   }
 
   void handle_client_signal(const signalfd_siginfo& signal) {
     const int number = static_cast<int>(signal.ssi_signo);
     record_signal(number);
-    const auto sender = group_senders_.extract(number);
     const std::optional<pid_t> pid = processes_.get_command_pid();
-    // The command may have left the group.
-    if (sender && sender.mapped() == signal.ssi_pid && pid && ::getpgid(*pid) == ::getpgrp())
-      return;
-    forward_signal(number);
+    const bool is_command_in_group = pid && ::getpgid(*pid) == ::getpgrp();
+    if (deduplicator_.add_client_copy({number, signal.ssi_pid}, is_command_in_group,
+                                      get_system_clock().get_time()))
+      forward_signal(number);
   }
 
   void record_signal(int number) {
@@ -179,8 +179,7 @@ class Supervisor {
   int signal_descriptor_;
   int signal_pipe_;
   GroupSignalDetector group_signal_detector_;
-  // By signal number, the sender of a signal to the group whose copy from the client is due.
-  std::map<int, std::uint32_t> group_senders_;
+  SignalDeduplicator deduplicator_;
   bool is_job_stopped_ = false;
   bool is_terminating_ = false;
   // Whether a signal has arrived that a command may handle without exiting.
@@ -213,8 +212,7 @@ void release_background_processes(ProcessTree& processes, int exit_pipe, unsigne
 
 }  // namespace
 
-Result<int> supervise_command(const std::vector<std::string>& arguments, LockLease& lease,
-                              bool is_traced) {
+Result<int> supervise_command(const std::vector<std::string>& arguments, LockLease& lease) {
   sigset_t previous_mask;
   ::sigprocmask(SIG_BLOCK, nullptr, &previous_mask);
   ::signal(SIGCHLD, SIG_DFL);
@@ -225,9 +223,6 @@ Result<int> supervise_command(const std::vector<std::string>& arguments, LockLea
   RACKPOOL_ASSIGN(signal_pipe, create_pipe());
   for (const int end : {signal_pipe.reader.get(), signal_pipe.writer.get()})
     ::fcntl(end, F_SETFL, O_NONBLOCK);
-  // As after `job & exec rackpool lock`.
-  const std::set<pid_t> unrelated_pids = list_children();
-  if (!is_traced) ::prctl(PR_SET_CHILD_SUBREAPER, 1);
 
   const pid_t client_pid = ::getpid();
   const pid_t supervisor_pid = ::fork();
@@ -237,17 +232,13 @@ Result<int> supervise_command(const std::vector<std::string>& arguments, LockLea
     exit_pipe.writer = {};
     exit_with_supervisor(supervisor_pid, client_signals.get(), signal_pipe.writer.get(),
                          exit_pipe.reader.get());
-    std::string message = "its supervising process was killed, or stopped for too long";
-    if (!is_traced) {
-      for (const pid_t pid : kill_descendants_except(unrelated_pids))
-        message += concatenate("; no permission to kill process ", pid, ", which still runs");
-    }
-    return make_error(ErrorCode::fenced, std::move(message));
+    return make_error(ErrorCode::fenced,
+                      "its supervising process was killed, or stopped for too long");
   }
   RACKPOOL_ASSIGN(signals, receive_signals_except({}));
   ::prctl(PR_SET_PDEATHSIG, SIGCHLD);
 
-  RACKPOOL_ASSIGN(processes, ProcessTree::create(arguments, previous_mask, is_traced));
+  RACKPOOL_ASSIGN(processes, ProcessTree::create(arguments, previous_mask));
   // Its child process must exist before the command starts, and must not count as a background
   // process.
   std::optional<Supervisor> supervisor(std::in_place, processes, client_pid, signals.get(),
@@ -265,7 +256,7 @@ Result<int> supervise_command(const std::vector<std::string>& arguments, LockLea
     processes.kill_all();
     return make_error(ErrorCode::fenced, status.error().describe());
   }
-  if (is_traced) release_background_processes(processes, exit_pipe.writer.get(), exit_code);
+  release_background_processes(processes, exit_pipe.writer.get(), exit_code);
   return exit_code;
 }
 

@@ -15,6 +15,6 @@ namespace rackpool::cli {
 // the supervisor's code. The call fails with `fenced` if the lock was lost. The caller must have
 // only one thread.
 [[nodiscard]] Result<int> supervise_command(const std::vector<std::string>& arguments,
-                                            LockLease& lease, bool is_traced);
+                                            LockLease& lease);
 
 }  // namespace rackpool::cli
