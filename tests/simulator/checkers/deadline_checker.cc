@@ -65,12 +65,12 @@ void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_ti
   const bool has_peer = std::ranges::any_of(nodes_, [&](const NodeHealth& peer) {
     return &peer != &node && (peer.is_attached || peer.detach_time >= resume_time);
   });
-  if (!is_enabled_ || has_peer || !node.is_healthy_since(resume_time) ||
+  if (!is_enabled_ || !node.is_healthy_since(resume_time) ||
       node.last_clock_fault_end >= node.attach_time) {
     return;
   }
   RACKPOOL_COUNT_CASE("deadlines.detachment_after_pause");
-  if (!fences_.is_attached(incarnation)) return;
+  if (has_peer || !fences_.is_attached(incarnation)) return;
   recorder_.report_violation("deadlines", format_incarnation(incarnation),
                              " is still attached after a pause of more than lease_duration");
 }
