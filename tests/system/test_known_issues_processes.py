@@ -7,49 +7,13 @@ import os
 import signal
 import subprocess
 import time
-from contextlib import suppress
-from pathlib import Path
 
 import pytest
 
 from expected_failures import expect_promise, mark_known_issue
 from known_issue_fixtures import run_with_timeout
-from rack_driver import IS_SANITIZED, SOURCE_DIRECTORY, needs_root, wait_until
-from test_native_failover import LIBC, PTRACE_DETACH, PTRACE_SEIZE
+from rack_driver import IS_SANITIZED, SOURCE_DIRECTORY
 from test_tcp_fork_and_exit import LIBRARY
-
-
-@needs_root
-@pytest.mark.deadline
-@mark_known_issue("The watchdog can kill process 1 only through ptrace.")
-def test_standby_replaces_hung_init_that_cannot_be_traced(create_rack, tmp_path):
-    options = {"transport": "native", "pool_file": tmp_path / "pool", "pool_size": "32MiB"}
-    server, standby, log_path = create_rack(), create_rack(), tmp_path / "server.log"
-    with log_path.open("w") as log:
-        launcher = subprocess.Popen(["unshare", "--pid", "--fork", "--kill-child", "--mount-proc",
-                                     *server.build_command("pool", "--standby", **options)],
-                                    stdout=log, stderr=log)
-    children_path = Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children")
-
-    def has_taken_over():
-        return "listening on mailboxes" in standby.read_log("pool-process")
-
-    try:
-        wait_until(lambda: "listening on mailboxes" in log_path.read_text())
-        standby.run_command("pool", "--standby", "--detach", **options)
-        pid = int(children_path.read_text())
-        # A thread has at most one tracer.
-        assert LIBC.ptrace(PTRACE_SEIZE, pid, None, None) == 0
-        os.kill(pid, signal.SIGSTOP)
-        os.waitpid(pid, 0)
-        with suppress(AssertionError):
-            wait_until(has_taken_over, timeout_s=4)
-        expect_promise(has_taken_over(), "the standby does not serve 4 s after the hang")
-    finally:
-        for pid in map(int, children_path.read_text().split()):
-            LIBC.ptrace(PTRACE_DETACH, pid, None, None)
-            os.kill(pid, signal.SIGKILL)
-        launcher.wait()
 
 
 @pytest.mark.deadline

@@ -7,12 +7,13 @@ import socket
 import struct
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
 from container_fixtures import LIBC, create_registry  # noqa: F401
 from image_builder import build_image
-from rack_driver import EXIT_OTHER, EXIT_USAGE, is_running, list_processes, needs_root, wait_until
+from rack_driver import EXIT_OTHER, EXIT_USAGE, is_running, needs_root, wait_until
 from test_health import fetch_page
 
 # Positions in a pool file with at most 64 node ids.
@@ -60,18 +61,23 @@ def write_agent(directory, script, settings=""):
     return directory / "rackpool.toml"
 
 
+def find_executor(rack):
+    pid = rack.get_status()["pool"]["pid"]
+    return int(subprocess.check_output(["pgrep", "--parent", str(pid)]))
+
+
 def is_serving(rack):
     return "listening on mailboxes" in rack.read_log("pool-process")
 
 
-@pytest.mark.parametrize("signal_number, kills_watchdog", [
+@pytest.mark.parametrize("signal_number, kills_executor", [
     (signal.SIGKILL, False), (signal.SIGSTOP, False), (signal.SIGTERM, False),
     (signal.SIGKILL, True), (signal.SIGSTOP, True)])
 def test_standby_takes_over_without_a_fence(create_rack, start_standby, pool_file, signal_number,
-                                            kills_watchdog):
+                                            kills_executor):
     server, standby = start_standby(), start_standby()
-    # Only a node in the pool process's rack directory can replace the watchdog.
-    node = server if kills_watchdog else create_rack()
+    # Only a node in the pool process's rack directory can confirm the death of both processes.
+    node = server if kills_executor else create_rack()
     node.run_command("node", "--detach", node=1, pool_file=pool_file)
     node.put_value("key", b"before", node=1)
     status = node.get_node_status(1)
@@ -79,14 +85,39 @@ def test_standby_takes_over_without_a_fence(create_rack, start_standby, pool_fil
     assert is_serving(server) and not is_serving(standby)
 
     pid = server.get_status()["pool"]["pid"]
-    if kills_watchdog:
-        os.kill(int(subprocess.check_output(["pgrep", "--parent", str(pid)])), signal.SIGKILL)
+    if kills_executor:
+        executor_pid = find_executor(server)
+        os.kill(pid, signal.SIGSTOP)
+        os.kill(executor_pid, signal.SIGKILL)
     os.kill(pid, signal_number)
     wait_until(lambda: is_serving(standby), timeout_s=2)
     assert node.get_value("key", node=1) == b"before"
     node.put_value("key", b"after", node=1)
     assert node.get_node_status(1)["incarnation"] == status["incarnation"]
     node.run_command("check")
+
+
+@pytest.mark.deadline
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_executor_is_replaced_without_a_standby_or_a_fence(make_rack, signal_number):
+    rack = make_rack(2, "64MiB", None, transport="native")
+    incarnation = rack.get_node_status(1)["incarnation"]
+    for index in range(4):
+        os.kill(find_executor(rack), signal_number)
+        start_time = time.monotonic()
+        rack.put_value("key", b"%d" % index, node=1)
+        assert time.monotonic() - start_time < 0.5
+        assert rack.get_value("key", node=0) == b"%d" % index
+    assert rack.get_node_status(1)["incarnation"] == incarnation
+    rack.run_command("check")
+
+
+def test_crash_of_the_executor_ends_the_pool_process(start_standby):
+    server, standby = start_standby(), start_standby()
+    pid = server.get_status()["pool"]["pid"]
+    os.kill(find_executor(server), signal.SIGUSR1)
+    wait_until(lambda: is_serving(standby) and not is_running(pid))
+    assert f"the executor ended with signal {signal.SIGUSR1:d}" in server.read_log("pool-process")
 
 
 def test_paused_pool_process_is_not_killed_without_a_standby(start_standby, pool_file):
@@ -314,17 +345,42 @@ def test_invalid_setting_is_refused(create_rack, tmp_path, setting, message):
 
 @needs_root
 @pytest.mark.deadline
-def test_standby_replaces_pool_process_that_cannot_be_killed(create_rack, tmp_path):
-    server, standby = create_rack(), create_rack()
-    for rack in (server, standby):
-        rack.run_command("pool", "--standby", "--detach", transport="native",
-                         pool_file=tmp_path / "pool", pool_size="32MiB")
-    [pid] = list_processes(f"rackpool-pool\0--pool-file\0{server.directory}/")
+def test_executor_that_cannot_exit_is_replaced(start_standby):
+    server, standby = start_standby(), start_standby()
+    pid = find_executor(server)
     # The tracer holds the process at the start of its exit, as an uninterruptible sleep would.
     LIBC.ptrace(PTRACE_SEIZE, pid, None, PTRACE_O_TRACEEXIT)
     os.kill(pid, signal.SIGSTOP)
     try:
-        wait_until(lambda: is_serving(standby), timeout_s=4)
+        wait_until(lambda: is_serving(standby)
+                   or server.read_log("pool-process").count("listening on mailboxes") == 2,
+                   timeout_s=4)
         assert os.path.exists(f"/proc/{pid}/fd/0")
     finally:
         LIBC.ptrace(PTRACE_DETACH, pid, None, None)
+
+
+@needs_root
+@pytest.mark.deadline
+def test_standby_replaces_hung_init_that_cannot_be_traced(create_rack, tmp_path):
+    options = {"transport": "native", "pool_file": tmp_path / "pool", "pool_size": "32MiB"}
+    server, standby, log_path = create_rack(), create_rack(), tmp_path / "server.log"
+    with log_path.open("w") as log:
+        launcher = subprocess.Popen(["unshare", "--pid", "--fork", "--kill-child", "--mount-proc",
+                                     *server.build_command("pool", "--standby", **options)],
+                                    stdout=log, stderr=log)
+    children_path = Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children")
+    try:
+        wait_until(lambda: "listening on mailboxes" in log_path.read_text())
+        standby.run_command("pool", "--standby", "--detach", **options)
+        pid = int(children_path.read_text())
+        # A thread has at most one tracer.
+        assert LIBC.ptrace(PTRACE_SEIZE, pid, None, None) == 0
+        os.kill(pid, signal.SIGSTOP)
+        os.waitpid(pid, 0)
+        wait_until(lambda: is_serving(standby), timeout_s=4)
+    finally:
+        for pid in map(int, children_path.read_text().split()):
+            LIBC.ptrace(PTRACE_DETACH, pid, None, None)
+            os.kill(pid, signal.SIGKILL)
+        launcher.wait()

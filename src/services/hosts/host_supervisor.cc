@@ -1,7 +1,5 @@
 #include "services/hosts/host_supervisor.h"
 
-#include <fcntl.h>
-
 #include "core/base/errors.h"
 
 namespace rackpool::hosts {
@@ -37,11 +35,8 @@ std::string describe_silent_host(const SilentHost& host) {
 }
 
 HostSupervisor::HostSupervisor(std::filesystem::path pool_file, FenceAgent agent, Logger log,
-                               std::filesystem::path progress_path)
-    : pool_file_(std::move(pool_file)),
-      agent_(std::move(agent)),
-      log_(std::move(log)),
-      progress_path_(std::move(progress_path)) {
+                               const std::filesystem::path&)
+    : pool_file_(std::move(pool_file)), agent_(std::move(agent)), log_(std::move(log)) {
   worker_.start("pool-hosts", ThreadPriority::recovery, [this] { return poll_hosts(); });
 }
 
@@ -68,7 +63,6 @@ Status HostSupervisor::open_fencer() {
                                       .has_pins = std::bind_front(&HostPins::has_pins, pins)};
   if (!agent_.command.empty())
     options.run_agent = std::bind_front(&HostSupervisor::run_agent, this);
-  if (!progress_path_.empty()) hang_detector_.emplace(pins);
   fencer_ = std::make_unique<native::HostFencer>(fabric_, own_index, std::move(options));
   return {};
 }
@@ -81,26 +75,18 @@ bool HostSupervisor::run_agent(const std::string& host_name) const {
   return status.has_value();
 }
 
-Duration HostSupervisor::poll_pool_process() {
-  if (!hang_detector_) return native::kMaxHeartbeatInterval;
-  const FileDescriptor progress_file(::open(progress_path_.c_str(), O_RDONLY | O_CLOEXEC));
-  if (hang_detector_->poll_progress(progress_file)) log_("the pool process hung, and was killed");
-  return hang_detector_->is_stalled() ? hang_detector_->get_poll_interval()
-                                      : native::kMaxHeartbeatInterval;
-}
-
 Duration HostSupervisor::poll_hosts() {
   if (fencer_ && !fabric_->check_pool()) fencer_.reset();
   // Only a native pool has a host table.
   if (!fencer_ && has_error(open_fencer(), ErrorCode::invalid_argument)) worker_.request_stop();
-  const Duration max_interval = poll_pool_process();
   std::vector<SilentHost> hosts = fencer_ ? fencer_->poll_hosts() : std::vector<SilentHost>();
   for (const SilentHost& host : hosts) {
     if (std::ranges::count(silent_hosts_, host) == 0) log_(describe_silent_host(host));
   }
   const std::scoped_lock lock(mutex_);
   silent_hosts_ = std::move(hosts);
-  return fencer_ ? std::min(fencer_->draw_poll_interval(), max_interval) : max_interval;
+  return fencer_ ? std::min(fencer_->draw_poll_interval(), native::kMaxHeartbeatInterval)
+                 : native::kMaxHeartbeatInterval;
 }
 
 }  // namespace rackpool::hosts

@@ -5,7 +5,7 @@
 #include "core/base/worker.h"
 #include "core/fabric/native/host_fencer.h"
 #include "services/hosts/fence_agent.h"
-#include "services/hosts/hang_detector.h"
+#include "services/hosts/host_pins.h"
 
 namespace rackpool::hosts {
 
@@ -19,9 +19,8 @@ class HostSupervisor {
   // It is called from several threads.
   using Logger = std::function<void(const std::string& message)>;
 
-  // A node passes the `progress_path` of its host's pool process, whose watchdog may hang with it.
   HostSupervisor(std::filesystem::path pool_file, FenceAgent agent, Logger log,
-                 std::filesystem::path progress_path = {});
+                 const std::filesystem::path& = {});
   ~HostSupervisor() { stop_source_.request_stop(); }
 
   [[nodiscard]] std::vector<native::SilentHost> list_silent_hosts() const;
@@ -34,17 +33,13 @@ class HostSupervisor {
   [[nodiscard]] Status open_fencer();
   [[nodiscard]] bool run_agent(const std::string& host_name) const;
   Duration poll_hosts();
-  // Returns the maximum interval until its next call.
-  [[nodiscard]] Duration poll_pool_process();
 
   std::filesystem::path pool_file_;
   FenceAgent agent_;
   Logger log_;
-  std::filesystem::path progress_path_;
   std::stop_source stop_source_;
   std::shared_ptr<native::NativeFabric> fabric_;
   std::unique_ptr<native::HostFencer> fencer_;
-  std::optional<HangDetector> hang_detector_;
   mutable Mutex mutex_;
   // Written by `worker_` under `mutex_`.
   std::vector<native::SilentHost> silent_hosts_;

@@ -2,7 +2,7 @@
 // mailboxes of a native pool.
 
 #include <fcntl.h>
-#include <sys/mman.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -20,6 +20,7 @@
 #include "rackpool/pool.h"
 #include "services/daemon/layout.h"
 #include "services/daemon/settings.h"
+#include "services/pool_process/executor_supervisor.h"
 #include "services/pool_process/native_service.h"
 #include "services/pool_process/pool_server.h"
 
@@ -37,22 +38,37 @@ void raise_limits() {
   if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << kNiceValue;
 }
 
+// Returns the exit code.
+int report_result(const Result<int>& exit_code) {
+  if (exit_code) return *exit_code;
+  std::cerr << "rackpool-pool: " << exit_code.error().describe() << '\n';
+  return exit_code.error().code == ErrorCode::invalid_argument ? 2 : 1;
+}
+
 // `rackpool pool` passes the rack's link to its pool, and has saved the settings in that rack.
-Status serve_mailboxes(const std::filesystem::path& pool_file, const sigset_t& stop_signals) {
+Result<int> serve_mailboxes(const std::filesystem::path& pool_file, const sigset_t& stop_signals) {
   const daemon::ProcessLayout layout =
       daemon::RackLayout{pool_file.parent_path()}.get_pool_process();
   const std::filesystem::path settings_file = layout.get_settings_file();
   RACKPOOL_ASSIGN(settings, ::access(settings_file.c_str(), F_OK) == 0
                                 ? daemon::load_settings(settings_file)
                                 : daemon::Settings());
-  FileDescriptor progress_file(::open(layout.directory.c_str(), O_RDONLY | O_CLOEXEC));
-  // Outside a rack directory, only the watchdog detects a hang.
-  if (!progress_file) progress_file = FileDescriptor(::memfd_create("progress", MFD_CLOEXEC));
-  return native::serve_pool(pool_file, settings.is_standby, settings.fence_agent, progress_file,
-                            stop_signals);
+  // The executor inherits this lock, so a restart waits for the executor of a killed pool process.
+  const FileDescriptor directory(::open(layout.directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (directory) ::flock(directory.get(), LOCK_EX);
+  return native::supervise_executor(pool_file, stop_signals, [&](bool is_replacement) {
+    populate_code_pages();
+    return report_result(catch_exceptions([&] {
+                           // A standby may have taken over from the predecessor.
+                           return native::serve_pool(pool_file,
+                                                     settings.is_standby || is_replacement,
+                                                     settings.fence_agent, stop_signals);
+                         }).map([] { return 0; }));
+  });
 }
 
-Status serve_until_signal(const PoolServerOptions& options) {
+// Returns the exit code.
+Result<int> serve_until_signal(const PoolServerOptions& options) {
   RACKPOOL_TRY(reserve_standard_descriptors());
   sigset_t signals;
   sigemptyset(&signals);
@@ -77,7 +93,7 @@ Status serve_until_signal(const PoolServerOptions& options) {
   std::cout << "listening on " << server->get_address() << '\n' << std::flush;
   int signal_number = 0;
   sigwait(&signals, &signal_number);
-  return server->shut_down();
+  return server->shut_down().map([] { return 0; });
 }
 
 }  // namespace
@@ -102,9 +118,6 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return parser.exit(error) == 0 ? 0 : 2;
   }
-  const rackpool::Status status =
-      rackpool::catch_exceptions([&] { return rackpool::tcp::serve_until_signal(options); });
-  if (status) return 0;
-  std::cerr << "rackpool-pool: " << status.error().describe() << '\n';
-  return status.error().code == rackpool::ErrorCode::invalid_argument ? 2 : 1;
+  return rackpool::tcp::report_result(
+      rackpool::catch_exceptions([&] { return rackpool::tcp::serve_until_signal(options); }));
 }

@@ -1,12 +1,13 @@
 #include "services/pool_process/native_service.h"
 
+#include <fstream>
 #include <iostream>
 
 #include "core/base/errors.h"
+#include "core/fabric/executor/kill_timer.h"
 #include "core/fabric/native/mailbox_server.h"
-#include "services/hosts/hang_detector.h"
 #include "services/hosts/host_supervisor.h"
-#include "services/pool_process/watchdog.h"
+#include "services/pool_process/executor_supervisor.h"
 
 namespace rackpool::native {
 namespace {
@@ -16,11 +17,20 @@ constexpr Duration kStandbyTimeout = std::chrono::milliseconds(500);
 
 void log_message(const std::string& message) { std::cerr << message + '\n'; }
 
+bool is_process_stopped(pid_t process_id) {
+  std::string fields;
+  std::getline(std::ifstream(concatenate("/proc/", process_id, "/stat")), fields);
+  // The state follows the name, which ends at the last parenthesis. A tracer's stop is 't'.
+  const std::size_t name_end = fields.rfind(") ");
+  return name_end != std::string::npos && std::toupper(fields[name_end + 2]) == 'T';
+}
+
 class NativeService {
  public:
-  NativeService(hosts::HostPins pins, const FileDescriptor& progress_file,
-                const sigset_t& stop_signals)
-      : pins_(std::move(pins)), progress_(progress_file), stop_signals_(stop_signals) {}
+  NativeService(hosts::HostPins pins, const sigset_t& stop_signals)
+      : pins_(std::move(pins)), signals_(stop_signals) {
+    sigaddset(&signals_, kOrphanSignal);
+  }
 
   Status run_service(bool is_standby, bool is_file) {
     RACKPOOL_ASSIGN(server, wait_for_claim(is_standby));
@@ -44,7 +54,7 @@ class NativeService {
  private:
   // Returns null after a stop signal.
   Result<std::unique_ptr<MailboxServer>> wait_for_claim(bool is_standby) {
-    Result<std::unique_ptr<MailboxServer>> server = try_start_server();
+    Result<std::unique_ptr<MailboxServer>> server = MailboxServer::start(fabric_.get_host());
     if (!is_standby || !has_error(server, ErrorCode::conflict)) return server;
     std::cout << "listening on the host table, as a standby\n" << std::flush;
     // It has its own thread, because a flush or an unanswered request must not delay a takeover.
@@ -59,7 +69,8 @@ class NativeService {
       if (wait_for_stop_signal()) return nullptr;
       const std::vector<HostEntry> hosts = table.load_hosts();
       end_dead_claims(*fabric_.get_host(), table, hosts);
-      if (std::ranges::none_of(hosts, &HostEntry::has_claim)) server = try_start_server();
+      if (std::ranges::none_of(hosts, &HostEntry::has_claim))
+        server = MailboxServer::start(fabric_.get_host());
     }
     return server;
   }
@@ -75,23 +86,31 @@ class NativeService {
     });
     Status status;
     std::uint64_t poll_count = 0;
+    // It counts iterations, so that a freeze of the whole host adds little.
+    Duration stall_duration{};
     const HostTable& table = fabric_.get_host_table();
     std::uint64_t heartbeat = table.load_standby_heartbeat();
-    while (status && !wait_for_stop_signal()) {
+    while (status && !wait_for_stop_signal(&server)) {
       const std::uint64_t previous_heartbeat =
           std::exchange(heartbeat, table.load_standby_heartbeat());
       if (heartbeat != previous_heartbeat)
         standby_expiry_time_ = fabric_.get_runtime().get_time() + kStandbyTimeout;
       const std::uint64_t previous_count = std::exchange(poll_count, server.get_poll_count());
-      if (poll_count != previous_count) progress_.report_progress();
+      const bool is_stalled = poll_count == previous_count;
+      const bool is_unsupervised = is_process_stopped(::getppid());
+      stall_duration = is_stalled || is_unsupervised ? stall_duration + poll_interval_ : Duration{};
+      // Without a standby, a successor on this host would wait for the same device or disk.
+      if (stall_duration >= pins_.get_lease_duration() / 3 && heartbeat != previous_heartbeat) {
+        ::kill(is_unsupervised ? ::getppid() : ::getpid(), SIGKILL);
+        // Linux drops that SIGKILL if the pool process is the init process of a container.
+        ::raise(kOrphanSignal);
+      }
       status = server.check_pool();
     }
     if (!status) {
       server.stop_serving();
       return status;
     }
-    // Writing a large pool to its file system is no hang.
-    progress_.suspend_detection();
     pin_releaser.stop();
     return {};
   }
@@ -107,24 +126,21 @@ class NativeService {
     return false;
   }
 
-  Result<std::unique_ptr<MailboxServer>> try_start_server() {
-    progress_.report_progress();
-    Result<std::unique_ptr<MailboxServer>> server = MailboxServer::start(fabric_.get_host());
-    if (!server) progress_.suspend_detection();
-    return server;
-  }
-
-  [[nodiscard]] bool wait_for_stop_signal() const {
+  // Ends this process, as a crash would, if the pool process has died. No other process of this
+  // host may be left to confirm that, so `server` gives up its claim first.
+  [[nodiscard]] bool wait_for_stop_signal(MailboxServer* server = nullptr) const {
     const timespec timeout{.tv_sec = 0, .tv_nsec = poll_interval_.count()};
-    return sigtimedwait(&stop_signals_, nullptr, &timeout) >= 0;
+    const int signal_number = sigtimedwait(&signals_, nullptr, &timeout);
+    if (signal_number != kOrphanSignal) return signal_number >= 0;
+    if (server != nullptr) server->release_claim();
+    ::_exit(EXIT_FAILURE);
   }
 
   hosts::HostPins pins_;
   NativeFabric& fabric_ = *pins_.get_fabric();
   const Duration poll_interval_ =
       std::min<Duration>(pins_.get_lease_duration() / 32, std::chrono::milliseconds(25));
-  hosts::ProgressReporter progress_;
-  const sigset_t& stop_signals_;
+  sigset_t signals_;
   TimePoint standby_expiry_time_;
   // A standby's. MailboxServer has its own.
   Worker host_monitor_{fabric_.get_runtime()};
@@ -133,16 +149,15 @@ class NativeService {
 }  // namespace
 
 Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
-                  const hosts::FenceAgent& agent, const FileDescriptor& progress_file,
-                  const sigset_t& stop_signals) {
-  const auto watchdog = Watchdog::start(pool_file, progress_file);
-  if (!watchdog) return tl::unexpected(watchdog.error());
+                  const hosts::FenceAgent& agent, const sigset_t& stop_signals) {
+  const Result<std::unique_ptr<KillTimer>> kill_timer = KillTimer::start();
+  if (!kill_timer) return tl::unexpected(kill_timer.error());
   RACKPOOL_ASSIGN(pins, hosts::HostPins::open(pool_file));
   RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*is_service=*/true));
   hosts::HostSupervisor supervisor(pool_file, agent, log_message);
   std::error_code error;
   const bool is_file = is_regular_file(pool_file, error);
-  Status status = NativeService(pins, progress_file, stop_signals).run_service(is_standby, is_file);
+  Status status = NativeService(pins, stop_signals).run_service(is_standby, is_file);
   // After kServerLock is free, because a node that stops before then leaves this to this process.
   supervisor.record_departure(std::nullopt);
   return status;

@@ -1,5 +1,7 @@
 // rackpool fault.
 
+#include <fstream>
+
 #include "core/base/runtime.h"
 #include "core/node/access.h"
 #include "services/daemon/client.h"
@@ -110,7 +112,13 @@ class FaultCommand : public Command {
                                     " has no pool process on this machine"));
     }
     if (kind_ == "restart") return rack::restart_pool_process(rack);
-    return signal_processes({rack.get_pool_process()});
+    RACKPOOL_TRY(signal_processes({rack.get_pool_process()}));
+    const std::optional<pid_t> pid = rack::find_process_id(rack.get_pool_process());
+    if (kind_ != "pause" || !pid) return {};
+    // A native pool's executor is a child. Its timer kills it, and `resume` leads to a new one.
+    std::ifstream children(concatenate("/proc/", *pid, "/task/", *pid, "/children"));
+    for (pid_t child_id = 0; children >> child_id;) rack::stop_all_threads(child_id);
+    return {};
   }
 
   Status inject_node_fault(const daemon::RackLayout& rack,
