@@ -454,5 +454,142 @@ TEST_F(CleanerListTest, DamagedSlotOffsetDoesNotRetireTheVictim) {
   });
 }
 
+// Cleaning in a pool whose only spare segments are the reserve.
+class CleaningReserveTest : public RackFixture {
+ protected:
+  static constexpr std::uint64_t kLargeSegmentBytes = 2 * kMebibyte;
+  // Its block has kSealBytes, so that no sealing adds a filler.
+  static constexpr std::size_t kBlockValueBytes = 4000;
+  static constexpr std::size_t kValuesPerSegment = kLargeSegmentBytes / kSealBytes;
+
+  // Fills `victim_count` segments with values, and erases every `erase_interval`-th one. Node 1
+  // holds all other segments open, except for `free_count`.
+  void create_victims(std::size_t segment_count, std::size_t victim_count,
+                      std::size_t erase_interval, std::size_t free_count) {
+    create_rack({.pool_bytes = segment_count * kLargeSegmentBytes,
+                 .segment_bytes = kLargeSegmentBytes,
+                 .tenant_quota_percent = 100});
+    {
+      Node node = join_node(2);
+      Session session = get_or_throw(node.open_session());
+      for (std::size_t index = 0; index < victim_count * kValuesPerSegment; ++index)
+        get_or_throw(put_value(session, index));
+    }
+    for (const std::uint32_t id : {0, 1}) {
+      nodes_.push_back(join_node(id));
+      sessions_.push_back(get_or_throw(nodes_.back().open_session()));
+    }
+    erase_values(victim_count * kValuesPerSegment, erase_interval);
+    SegmentTable& table = get_member().segments;
+    const std::uint64_t garbage_bytes = kValuesPerSegment / erase_interval * kSealBytes;
+    ASSERT_TRUE(wait_until([&] {
+      victims_ = table.load_sample(0);
+      std::erase_if(victims_, [&](const SegmentState& state) {
+        return !state.is_closed() || state.garbage_bytes < garbage_bytes;
+      });
+      return victims_.size() == victim_count;
+    }));
+    std::vector<SegmentState> sample = table.load_sample(0);
+    for (std::size_t count = victim_count + free_count; count < segment_count; ++count)
+      ASSERT_TRUE(table.open_segment(sample, kValueLabel, kLargeSegmentBytes, true));
+    port_ = std::make_unique<HookedPort>(get_member().port);
+  }
+
+  static Result<Version> put_value(Session& session, std::size_t index) {
+    return session.put({"tenant", std::to_string(index)},
+                       to_bytes(make_value(index, kBlockValueBytes)));
+  }
+  void erase_values(std::size_t end_index, std::size_t interval) {
+    for (std::size_t index = 0; index < end_index; index += interval)
+      std::ignore = sessions_[0].erase({"tenant", std::to_string(index)});
+  }
+  Member& get_member() { return detail::Access::get_state(sessions_[1]).get_member(); }
+  std::unique_ptr<SegmentCleaner> make_cleaner() {
+    Member& member = get_member();
+    return std::make_unique<SegmentCleaner>(*port_, member.layout, member.runtime, member.segments,
+                                            member.membership.get_sections(), member.damage,
+                                            &claims_);
+  }
+
+  // Ends the attempt with a batch of copies sealed but not linked, once half of the destination is
+  // in use. The destination stays open.
+  void interrupt_cleaning(SegmentCleaner& cleaner) {
+    Member& member = get_member();
+    const PoolOffset claim_offset =
+        member.segments.get_word_offset(victims_[0].id, offsetof(SegmentWords, cleaner));
+    port_->before_barrier = [&] {
+      if (cleaner.get_destination_bytes() > kLargeSegmentBytes / 2) return;
+      std::ignore =
+          member.port.compare_exchange(claim_offset, member.port.load_word(claim_offset), 0);
+    };
+    EXPECT_FALSE(cleaner.clean_segment(victims_[0], [] { return true; }).retired);
+    port_->before_barrier = [] {};
+  }
+
+  std::vector<Node> nodes_;
+  std::vector<Session> sessions_;
+  std::vector<SegmentState> victims_;
+  std::unique_ptr<HookedPort> port_;
+  DestinationClaims claims_;
+};
+
+TEST_F(CleaningReserveTest, SecondCleanerOfANodeLeavesTheLastSpareSegment) {
+  ASSERT_NO_FATAL_FAILURE(create_victims(8, 2, 4, 2));
+  const std::unique_ptr<SegmentCleaner> first = make_cleaner();
+  const std::unique_ptr<SegmentCleaner> second = make_cleaner();
+  bool has_run_second = false;
+  const auto run_second = [&] {
+    if (first->has_destination() && !std::exchange(has_run_second, true)) {
+      EXPECT_TRUE(second->clean_segment(victims_[1], [] { return true; }).needs_destination);
+    }
+    return true;
+  };
+  EXPECT_TRUE(first->clean_segment(victims_[0], run_second).retired);
+  EXPECT_TRUE(has_run_second);
+  EXPECT_TRUE(second->clean_segment(victims_[1], [] { return true; }).retired);
+}
+
+TEST_F(CleaningReserveTest, InterruptedVictimIsFinishedBeforeAPutTakesTheTail) {
+  ASSERT_NO_FATAL_FAILURE(create_victims(8, 1, 5, 1));
+  const std::unique_ptr<SegmentCleaner> cleaner = make_cleaner();
+  interrupt_cleaning(*cleaner);
+  cleaner->close_destination();
+  ASSERT_THAT(put_value(sessions_[0], 0), IsOk());
+  const SegmentState state = get_member().segments.load_state(victims_[0].id);
+  EXPECT_TRUE(state.is_spare() ||
+              state.get_summary().generation != victims_[0].get_summary().generation);
+  for (std::size_t index = 1; index < kValuesPerSegment; index += 5) {
+    ASSERT_EQ(get_or_throw(sessions_[0].get_string({"tenant", std::to_string(index)})),
+              make_value(index, kBlockValueBytes));
+  }
+}
+
+// Expected to fail: the victim has too little garbage for small batches.
+TEST_F(CleaningReserveTest, PutSucceedsAfterAnInterruptedCleaningOfADenseSegment) {
+  ASSERT_NO_FATAL_FAILURE(create_victims(8, 1, 16, 1));
+  const std::unique_ptr<SegmentCleaner> cleaner = make_cleaner();
+  interrupt_cleaning(*cleaner);
+  cleaner->close_destination();
+  erase_values(kValuesPerSegment, 2);
+  const bool is_refused = !put_value(sessions_[0], 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+}
+
+// Expected to fail: the reserve is one segment, which a paused native node keeps open.
+TEST_F(CleaningReserveTest, PutSucceedsWhileAPausedCleanerHoldsTheOnlySpareSegment) {
+  ASSERT_NO_FATAL_FAILURE(create_victims(8, 1, 4, 1));
+  const std::unique_ptr<SegmentCleaner> cleaner = make_cleaner();
+  interrupt_cleaning(*cleaner);
+  const bool is_refused = !put_value(sessions_[0], 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+}
+
+// Expected to fail: a pool of 2 or 3 segments has no reserve.
+TEST_F(CleaningReserveTest, PutSucceedsAfterErasesInAPoolOfTwoSegments) {
+  ASSERT_NO_FATAL_FAILURE(create_victims(2, 2, 2, 0));
+  const bool is_refused = !put_value(sessions_[0], 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+}
+
 }  // namespace
 }  // namespace rackpool::test

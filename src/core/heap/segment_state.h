@@ -127,6 +127,10 @@ struct SegmentState : Segment {
     return permission.sealed_bytes - garbage_bytes;
   }
   [[nodiscard]] bool may_be_empty() const { return get_live_bytes() <= uncertain_bytes; }
+  // Whether it is free, or can become free without a destination for copies.
+  [[nodiscard]] bool is_spare() const {
+    return !is_pinned && (is_free() || is_retired() || get_kind() == ObjectKind::page);
+  }
   [[nodiscard]] bool is_marked() const {
     return get_kind() == ObjectKind::page && (usage.last_use & kMarkedBit) != 0;
   }

@@ -153,6 +153,7 @@ Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& req
   const std::uint8_t label = get_label(request.kind);
   const bool is_value = request.kind == ObjectKind::value;
   Shortage shortage = check_limits(request, estimate, 1);
+  if (is_value && estimate.is_reserve_exhausted()) return shortage;
   std::optional<Segment> segment =
       table_.open_segment(estimate.get_sample(), label, request.bytes, shortage == Shortage::none);
   const bool is_new = segment && segment->permission.sealed_bytes == 0;

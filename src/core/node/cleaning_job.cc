@@ -18,9 +18,9 @@ constexpr std::size_t kMaxHelperCount = 7;
 
 }  // namespace
 
-CleaningJob::Cleaner::Cleaner(const CleaningJob& job)
+CleaningJob::Cleaner::Cleaner(CleaningJob& job)
     : segments(job.port_, job.layout_, job.runtime_, job.table_, job.membership_.get_sections(),
-               job.damage_) {}
+               job.damage_, &job.destination_claims_) {}
 
 CleaningJob::CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
                          SegmentTable& table, PageUsage& page_usage, const DamageReporter& damage,

@@ -45,7 +45,7 @@ class CleaningJob {
 
   // What one thread cleans with.
   struct Cleaner {
-    explicit Cleaner(const CleaningJob& job);
+    explicit Cleaner(CleaningJob& job);
 
     SegmentCleaner segments;
     TimePoint last_use_time{};
@@ -74,6 +74,7 @@ class CleaningJob {
   const DamageReporter& damage_;
   SharedCounters& counters_;
   std::function<void()> on_malformed_segment_;
+  DestinationClaims destination_claims_;
 
   Mutex mutex_;
   std::deque<RetiredSegment> retired_;

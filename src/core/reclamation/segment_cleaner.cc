@@ -33,11 +33,21 @@ bool needs_unlinking(const Layout& layout, Slot slot) {
   return slot.is_committed() && slot.is_in_bounds(layout);
 }
 
+// Copies that a failed cleaner has sealed but not linked waste their destination. If no other
+// segment is spare, the rest of the victim's `live_bytes` must fit behind them. Returns the batch
+// size that ensures this, or no limit if the fillers of such batches would take over half the
+// slack.
+std::uint64_t compute_max_batch_bytes(std::uint64_t destination_bytes, std::uint64_t live_bytes) {
+  const std::uint64_t slack_bytes = destination_bytes - std::min(destination_bytes, live_bytes);
+  const std::uint64_t batch_bytes = std::max(slack_bytes / 4, kSealBytes);
+  return (live_bytes / batch_bytes + 2) * kSealBytes <= slack_bytes / 2 ? batch_bytes : kAllOnes;
+}
+
 }  // namespace
 
 SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtime,
                                SegmentTable& table, SectionTable& sections,
-                               const DamageReporter& damage)
+                               const DamageReporter& damage, DestinationClaims* claims)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
@@ -45,14 +55,24 @@ SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtim
       section_table_(sections),
       sections_(sections, sections.claim_slot()),
       damage_(damage),
+      claims_(claims != nullptr ? *claims : own_claims_),
       walker_(port, layout, sections_),
       verification_walker_(port, layout, sections_) {}
 
 SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim,
                                                       const std::function<bool()>& on_progress) {
+  const Outcome outcome = run_attempt(victim, on_progress);
+  if (std::exchange(has_claimed_free_, false)) --claims_.active_count;
+  return outcome;
+}
+
+SegmentCleaner::Outcome SegmentCleaner::run_attempt(const SegmentState& victim,
+                                                    const std::function<bool()>& on_progress) {
   // A pause inside the attempt would only get this cleaner overtaken.
   const SectionStack::PacedCall call(sections_, Duration::zero());
   outcome_ = {};
+  victim_live_bytes_ = victim.get_live_bytes();
+  max_batch_bytes_ = kAllOnes;
   pending_.clear();
   const std::uint64_t length = victim.permission.sealed_bytes;
   // The walk also loads bytes that were never stored.
@@ -175,7 +195,9 @@ bool SegmentCleaner::remove_pending() {
   while (!objects.empty()) {
     if (!std::ranges::all_of(objects, &LinkedObject::is_intact)) return false;
     if (!open_destination(get_block_bytes(objects[0].size_class))) return false;
-    const std::uint64_t free_bytes = get_destination_bytes();
+    const std::uint64_t free_bytes =
+        std::min(get_destination_bytes(),
+                 std::max<std::uint64_t>(max_batch_bytes_, get_block_bytes(objects[0].size_class)));
     std::size_t count = 0;
     std::uint64_t total_bytes = 0;
     while (count < objects.size() &&
@@ -317,8 +339,22 @@ bool SegmentCleaner::open_destination(std::uint64_t min_bytes) {
     destination_ = table_.reopen_segment(*last_destination_, kDestinationLabel, min_bytes);
     if (destination_) return true;
   }
+  // Each pending cleaner may claim a segment that `sample` still shows as free.
+  const std::uint32_t pending_count = claims_.pending_count++;
+  const bool is_only_claim =
+      pending_count == 0 && claims_.active_count == (has_claimed_free_ ? 1 : 0);
   std::vector<SegmentState> sample = table_.load_sample(runtime_.get_random());
-  destination_ = table_.open_segment(sample, kDestinationLabel, min_bytes, true);
+  const std::uint64_t spare_count = std::ranges::count_if(sample, &SegmentState::is_spare);
+  destination_ = table_.open_segment(sample, kDestinationLabel, min_bytes,
+                                     is_only_claim || spare_count > pending_count + 1);
+  const bool is_new = get_destination_bytes() == layout_.geometry.get_segment_bytes();
+  if (is_new && !std::exchange(has_claimed_free_, true)) ++claims_.active_count;
+  --claims_.pending_count;
+  if (spare_count <= (is_new ? 1 : 0)) {
+    max_batch_bytes_ = compute_max_batch_bytes(
+        get_destination_bytes(),
+        victim_live_bytes_ - std::min(victim_live_bytes_, outcome_.removed_bytes));
+  }
   outcome_.needs_destination = !destination_;
   return has_destination();
 }

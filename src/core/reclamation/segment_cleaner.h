@@ -11,7 +11,11 @@
 //    the attempt, so the victim is not retired.
 // 4. A segment of values is retired only after a second walk, with other buffers, has found no slot
 //    that references it.
+// 5. A node takes the last spare segment only if none of its other cleaners has taken a free one
+//    for an unfinished victim. If it fails or pauses, the other nodes can thus still clean.
 #pragma once
+
+#include <atomic>
 
 #include "core/heap/segment_table.h"
 #include "core/index/damage_reporter.h"
@@ -29,6 +33,14 @@ namespace rackpool {
   return claim == 0 ? kAllOnes : age - std::min(age, kMaxLeadEpochs);
 }
 
+// Shared by the cleaners of one node.
+struct DestinationClaims {
+  // The cleaners that are searching for a destination.
+  std::atomic<std::uint32_t> pending_count{0};
+  // The cleaners that have claimed a free segment in their current attempt.
+  std::atomic<std::uint32_t> active_count{0};
+};
+
 // One thread uses it at a time.
 class SegmentCleaner {
  public:
@@ -45,8 +57,10 @@ class SegmentCleaner {
     std::uint64_t removed_bytes = 0;
   };
 
+  // `claims` may be null if the node has no other cleaner.
   SegmentCleaner(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
-                 SectionTable& sections, const DamageReporter& damage);
+                 SectionTable& sections, const DamageReporter& damage,
+                 DestinationClaims* claims = nullptr);
 
   // `on_progress` is called between two batches, outside any section, and may end the attempt by
   // returning false.
@@ -64,6 +78,7 @@ class SegmentCleaner {
   // Defined by the tests.
   friend struct SegmentCleanerAccess;
 
+  Outcome run_attempt(const SegmentState& victim, const std::function<bool()>& on_progress);
   bool claim_victim(const SegmentState& victim);
   // Returns whether the victim is still closed, claimed by this cleaner and not pinned.
   bool check_claim();
@@ -95,6 +110,8 @@ class SegmentCleaner {
   const SectionTable& section_table_;
   SectionStack sections_;
   const DamageReporter& damage_;
+  DestinationClaims own_claims_;
+  DestinationClaims& claims_;
   SegmentWalker walker_;
   SegmentWalker verification_walker_;
   std::optional<Segment> destination_;
@@ -104,7 +121,11 @@ class SegmentCleaner {
   // The current attempt.
   Segment victim_{};
   std::uint64_t victim_generation_ = 0;
+  std::uint64_t victim_live_bytes_ = 0;
+  std::uint64_t max_batch_bytes_ = 0;
   std::uint64_t claim_ = 0;
+  // Whether `claims_.active_count` includes this cleaner.
+  bool has_claimed_free_ = false;
   Outcome outcome_;
   std::vector<LinkedObject> pending_;
 

@@ -43,6 +43,11 @@ class SpaceEstimate {
   [[nodiscard]] bool permits_value_segments(double count) const {
     return get_spare_count() >= reserved_count_ + count;
   }
+  // Whether cleaners have taken the whole reserve. If one of them is interrupted, only the tail of
+  // its destination has room for the rest of its victim, so values must leave the tails alone.
+  [[nodiscard]] bool is_reserve_exhausted() const {
+    return reserved_count_ > 0 && get_spare_count() == 0;
+  }
   // An import may take half of the reserve, because its values can pack worse than they did in the
   // pool that they were exported from.
   [[nodiscard]] bool permits_imported_segments(double count) const {
