@@ -36,4 +36,4 @@ tail. Each smaller batch adds a filler of up to 4 KiB. Throughput was not measur
 By the code, a writer also skips the search if it can reopen the segment that it had last, which may since have become a
 destination.
 
-**Undone.** This fix is not in the source, and the bug is open: see [torture-failures-on-a-slow-machine.md](torture-failures-on-a-slow-machine.md).
+**Closed** by [abortable cleaning](../decisions/abortable-cleaning.md), which keeps only the rule about the last spare segment.

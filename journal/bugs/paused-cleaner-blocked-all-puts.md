@@ -18,4 +18,4 @@ unfinished victim. The script that had shown the refusal at pauses 1 and 37 then
 **Open.** A pool of 4 to 19 segments has a reserve of one, which a paused cleaner can still hold
 (`PutSucceedsWhileAPausedCleanerHoldsTheOnlySpareSegment`). By the code, so can several paused nodes with a larger reserve.
 
-**Undone.** This fix is not in the source, and the bug is open: see [torture-failures-on-a-slow-machine.md](torture-failures-on-a-slow-machine.md).
+**Closed** by [abortable cleaning](../decisions/abortable-cleaning.md), which keeps only the rule about the last spare segment.

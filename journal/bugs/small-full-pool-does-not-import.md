@@ -13,6 +13,6 @@ and a pool of 4,045 values imported whole in one of two runs. Each periodic seal
 (`Heap::fix_prefixes`), so the space that the same writes need depends on their timing, and one padding shifts all later segments of a plan.
 The change was reverted. Not sealing during an import would leave its saved values writable, and its last free segment is the cleaners' reserve.
 
-**Still open.** Import into a larger pool.
+**Fix.** Every pool now has a [reserve of two segments](../decisions/abortable-cleaning.md), of which an import may take one.
 
-**Test.** `test_import_limits.py::test_a_backup_of_a_small_full_pool_imports_whole`, marked xfail.
+**Test.** `test_import_limits.py::test_a_backup_of_a_small_full_pool_imports_whole`.

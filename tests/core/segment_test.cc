@@ -2,9 +2,9 @@
 #include <fcntl.h>
 #include <gtest/gtest-spi.h>
 
-#include "core/fabric/link.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/heap/segment_state.h"
+#include "core/hooked_port.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"
@@ -13,7 +13,8 @@
 namespace rackpool {
 
 struct SegmentCleanerAccess {
-  static LinkedObject& get_first_object(SegmentCleaner& cleaner) { return cleaner.pending_.at(0); }
+  static LinkedObject& get_first_object(SegmentCleaner& cleaner) { return cleaner.objects_.at(0); }
+  static bool has_changes(const SegmentCleaner& cleaner) { return !cleaner.changes_.empty(); }
   static WordOperation& get_first_change(SegmentCleaner& cleaner) { return cleaner.changes_.at(0); }
 };
 
@@ -228,7 +229,7 @@ INSTANTIATE_TEST_SUITE_P(
         StrayStore{"CopyLabel", {}, flip_label<kCopyLabel>},
         StrayStore{"ZeroGarbage", offsetof(SegmentWords, garbage), replace_word<0>},
         StrayStore{"OnesCleaner", offsetof(SegmentWords, cleaner), replace_word<kAllOnes>},
-        StrayStore{"OnesTenants", offsetof(SegmentWords, tenants), replace_word<kAllOnes>},
+        StrayStore{"OnesAuxiliary", offsetof(SegmentWords, auxiliary), replace_word<kAllOnes>},
         StrayStore{"ZeroSummary", offsetof(SegmentWords, summary), replace_word<0>}),
     testing::PrintToStringParamName());
 
@@ -276,6 +277,7 @@ class PlausibleWordTest : public SegmentTest {
 
   std::vector<Node> nodes_;
   std::vector<Session> sessions_;
+  DestinationClaims claims_;
 };
 
 TEST_F(PlausibleWordTest, SmallerSizeClassInASlotLosesNoValue) {
@@ -317,7 +319,7 @@ TEST_F(PlausibleWordTest, TakeoverKeepsCopiesBeyondAShortenedPrefix) {
   wait_until_all_closed();
   Member& member = get_member(1);
   SegmentCleaner cleaner(member.port, member.layout, member.runtime, member.segments,
-                         member.membership.get_sections(), member.damage);
+                         member.membership.get_sections(), member.damage, claims_);
   const SegmentState victim = member.segments.load_state(list_used_segments().at(0).id);
   ASSERT_TRUE(cleaner.clean_segment(victim, [] { return true; }).retired);
   for (const Segment& segment : list_used_segments()) {
@@ -328,65 +330,6 @@ TEST_F(PlausibleWordTest, TakeoverKeepsCopiesBeyondAShortenedPrefix) {
   reuse_free_segments(sessions_[0]);
   verify_and_erase_values(sessions_[0], "tenant", 50);
 }
-
-class NullLink final : public Link {
- public:
-  explicit NullLink(Incarnation incarnation) : incarnation_(incarnation) {}
-
-  [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
-  void execute(std::span<WordOperation>) override {}
-  void read_lines(std::span<const LineRead>) override {}
-  void write_lines(std::span<const LineWrite>) override {}
-  void revoke(std::span<const Incarnation>) override {}
-  void detach() override {}
-
- private:
-  Incarnation incarnation_;
-};
-
-// Forwards to `port`, and calls its hooks around the operations that they name.
-class HookedPort final : public Port {
- public:
-  explicit HookedPort(Port& port)
-      : Port(std::make_unique<NullLink>(port.get_incarnation()), port.get_geometry()),
-        port_(port) {}
-
-  void load_batch(std::span<const CachedLoad> loads) override { port_.load_batch(loads); }
-  void load_and_hash(std::span<const CachedLoad> loads, std::span<std::uint64_t> hashes) override {
-    port_.load_and_hash(loads, hashes);
-  }
-  void store(PoolOffset offset, Bytes bytes) override { port_.store(offset, bytes); }
-  void flush(PoolOffset offset, std::uint64_t size) override { port_.flush(offset, size); }
-  void invalidate(PoolOffset offset, std::uint64_t size) override {
-    port_.invalidate(offset, size);
-  }
-  void store_and_flush(std::span<const LineWrite> writes) override {
-    port_.store_and_flush(writes);
-  }
-  void barrier() override {
-    before_barrier();
-    port_.barrier();
-  }
-  void execute(std::span<WordOperation> operations) override { port_.execute(operations); }
-  void execute_unordered(std::span<WordOperation> operations) override {
-    before_execute_unordered();
-    port_.execute_unordered(operations);
-  }
-  void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override {
-    port_.load_word_lines(lines, words);
-    after_load_word_lines(words);
-  }
-
-  std::function<void()> before_barrier = [] {};
-  std::function<void()> before_execute_unordered = [] {};
-  std::function<void(std::span<std::uint64_t>)> after_load_word_lines = [](auto) {};
-
- private:
-  void read_lines(const LineRead&) override {}
-  void store_wild_line(const LineWrite&) override {}
-
-  Port& port_;
-};
 
 // Stray stores into the private lists of a cleaner.
 class CleanerListTest : public PlausibleWordTest {
@@ -399,7 +342,7 @@ class CleanerListTest : public PlausibleWordTest {
     port_ = std::make_unique<HookedPort>(member.port);
     cleaner_ =
         std::make_unique<SegmentCleaner>(*port_, member.layout, member.runtime, member.segments,
-                                         member.membership.get_sections(), member.damage);
+                                         member.membership.get_sections(), member.damage, claims_);
   }
 
   void clean_and_verify_values(const std::function<bool()>& on_progress = [] { return true; }) {
@@ -415,7 +358,11 @@ class CleanerListTest : public PlausibleWordTest {
 };
 
 TEST_F(CleanerListTest, DamagedOperandIsNotWrittenToASlot) {
-  port_->before_barrier = [this] { SegmentCleanerAccess::get_first_change(*cleaner_).operand = 0; };
+  // The claim is checked between the planning and the execution of the changes.
+  port_->before_execute = [this] {
+    if (SegmentCleanerAccess::has_changes(*cleaner_))
+      SegmentCleanerAccess::get_first_change(*cleaner_).operand = 0;
+  };
   clean_and_verify_values();
 }
 
@@ -452,143 +399,6 @@ TEST_F(CleanerListTest, DamagedSlotOffsetDoesNotRetireTheVictim) {
     SegmentCleanerAccess::get_first_object(*cleaner_).offset = layout_.segment_words;
     return true;
   });
-}
-
-// Cleaning in a pool whose only spare segments are the reserve.
-class CleaningReserveTest : public RackFixture {
- protected:
-  static constexpr std::uint64_t kLargeSegmentBytes = 2 * kMebibyte;
-  // Its block has kSealBytes, so that no sealing adds a filler.
-  static constexpr std::size_t kBlockValueBytes = 4000;
-  static constexpr std::size_t kValuesPerSegment = kLargeSegmentBytes / kSealBytes;
-
-  // Fills `victim_count` segments with values, and erases every `erase_interval`-th one. Node 1
-  // holds all other segments open, except for `free_count`.
-  void create_victims(std::size_t segment_count, std::size_t victim_count,
-                      std::size_t erase_interval, std::size_t free_count) {
-    create_rack({.pool_bytes = segment_count * kLargeSegmentBytes,
-                 .segment_bytes = kLargeSegmentBytes,
-                 .tenant_quota_percent = 100});
-    {
-      Node node = join_node(2);
-      Session session = get_or_throw(node.open_session());
-      for (std::size_t index = 0; index < victim_count * kValuesPerSegment; ++index)
-        get_or_throw(put_value(session, index));
-    }
-    for (const std::uint32_t id : {0, 1}) {
-      nodes_.push_back(join_node(id));
-      sessions_.push_back(get_or_throw(nodes_.back().open_session()));
-    }
-    erase_values(victim_count * kValuesPerSegment, erase_interval);
-    SegmentTable& table = get_member().segments;
-    const std::uint64_t garbage_bytes = kValuesPerSegment / erase_interval * kSealBytes;
-    ASSERT_TRUE(wait_until([&] {
-      victims_ = table.load_sample(0);
-      std::erase_if(victims_, [&](const SegmentState& state) {
-        return !state.is_closed() || state.garbage_bytes < garbage_bytes;
-      });
-      return victims_.size() == victim_count;
-    }));
-    std::vector<SegmentState> sample = table.load_sample(0);
-    for (std::size_t count = victim_count + free_count; count < segment_count; ++count)
-      ASSERT_TRUE(table.open_segment(sample, kValueLabel, kLargeSegmentBytes, true));
-    port_ = std::make_unique<HookedPort>(get_member().port);
-  }
-
-  static Result<Version> put_value(Session& session, std::size_t index) {
-    return session.put({"tenant", std::to_string(index)},
-                       to_bytes(make_value(index, kBlockValueBytes)));
-  }
-  void erase_values(std::size_t end_index, std::size_t interval) {
-    for (std::size_t index = 0; index < end_index; index += interval)
-      std::ignore = sessions_[0].erase({"tenant", std::to_string(index)});
-  }
-  Member& get_member() { return detail::Access::get_state(sessions_[1]).get_member(); }
-  std::unique_ptr<SegmentCleaner> make_cleaner() {
-    Member& member = get_member();
-    return std::make_unique<SegmentCleaner>(*port_, member.layout, member.runtime, member.segments,
-                                            member.membership.get_sections(), member.damage,
-                                            &claims_);
-  }
-
-  // Ends the attempt with a batch of copies sealed but not linked, once half of the destination is
-  // in use. The destination stays open.
-  void interrupt_cleaning(SegmentCleaner& cleaner) {
-    Member& member = get_member();
-    const PoolOffset claim_offset =
-        member.segments.get_word_offset(victims_[0].id, offsetof(SegmentWords, cleaner));
-    port_->before_barrier = [&] {
-      if (cleaner.get_destination_bytes() > kLargeSegmentBytes / 2) return;
-      std::ignore =
-          member.port.compare_exchange(claim_offset, member.port.load_word(claim_offset), 0);
-    };
-    EXPECT_FALSE(cleaner.clean_segment(victims_[0], [] { return true; }).retired);
-    port_->before_barrier = [] {};
-  }
-
-  std::vector<Node> nodes_;
-  std::vector<Session> sessions_;
-  std::vector<SegmentState> victims_;
-  std::unique_ptr<HookedPort> port_;
-  DestinationClaims claims_;
-};
-
-TEST_F(CleaningReserveTest, SecondCleanerOfANodeLeavesTheLastSpareSegment) {
-  ASSERT_NO_FATAL_FAILURE(create_victims(8, 2, 4, 2));
-  const std::unique_ptr<SegmentCleaner> first = make_cleaner();
-  const std::unique_ptr<SegmentCleaner> second = make_cleaner();
-  bool has_run_second = false;
-  const auto run_second = [&] {
-    if (first->has_destination() && !std::exchange(has_run_second, true)) {
-      EXPECT_TRUE(second->clean_segment(victims_[1], [] { return true; }).needs_destination);
-    }
-    return true;
-  };
-  EXPECT_TRUE(first->clean_segment(victims_[0], run_second).retired);
-  EXPECT_TRUE(has_run_second);
-  EXPECT_TRUE(second->clean_segment(victims_[1], [] { return true; }).retired);
-}
-
-TEST_F(CleaningReserveTest, InterruptedVictimIsFinishedBeforeAPutTakesTheTail) {
-  ASSERT_NO_FATAL_FAILURE(create_victims(8, 1, 5, 1));
-  const std::unique_ptr<SegmentCleaner> cleaner = make_cleaner();
-  interrupt_cleaning(*cleaner);
-  cleaner->close_destination();
-  ASSERT_THAT(put_value(sessions_[0], 0), IsOk());
-  const SegmentState state = get_member().segments.load_state(victims_[0].id);
-  EXPECT_TRUE(state.is_spare() ||
-              state.get_summary().generation != victims_[0].get_summary().generation);
-  for (std::size_t index = 1; index < kValuesPerSegment; index += 5) {
-    ASSERT_EQ(get_or_throw(sessions_[0].get_string({"tenant", std::to_string(index)})),
-              make_value(index, kBlockValueBytes));
-  }
-}
-
-// Expected to fail: the victim has too little garbage for small batches.
-TEST_F(CleaningReserveTest, PutSucceedsAfterAnInterruptedCleaningOfADenseSegment) {
-  ASSERT_NO_FATAL_FAILURE(create_victims(8, 1, 16, 1));
-  const std::unique_ptr<SegmentCleaner> cleaner = make_cleaner();
-  interrupt_cleaning(*cleaner);
-  cleaner->close_destination();
-  erase_values(kValuesPerSegment, 2);
-  const bool is_refused = !put_value(sessions_[0], 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
-}
-
-// Expected to fail: the reserve is one segment, which a paused native node keeps open.
-TEST_F(CleaningReserveTest, PutSucceedsWhileAPausedCleanerHoldsTheOnlySpareSegment) {
-  ASSERT_NO_FATAL_FAILURE(create_victims(8, 1, 4, 1));
-  const std::unique_ptr<SegmentCleaner> cleaner = make_cleaner();
-  interrupt_cleaning(*cleaner);
-  const bool is_refused = !put_value(sessions_[0], 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
-}
-
-// Expected to fail: a pool of 2 or 3 segments has no reserve.
-TEST_F(CleaningReserveTest, PutSucceedsAfterErasesInAPoolOfTwoSegments) {
-  ASSERT_NO_FATAL_FAILURE(create_victims(2, 2, 2, 0));
-  const bool is_refused = !put_value(sessions_[0], 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
 }
 
 }  // namespace

@@ -357,7 +357,7 @@ TEST_F(PinTest, GenerationOfVersionOneProvesNothing) {
   const Member& member = detail::Access::get_state(session).get_member();
   const PoolOffset high_bits = member.layout.segment_words +
                                to_integer(segment) * sizeof(SegmentWords) +
-                               offsetof(SegmentWords, tenants);
+                               offsetof(SegmentWords, auxiliary);
   std::ignore = member.port.compare_exchange(high_bits, member.port.load_word(high_bits), 0);
   const SealedRange range = get_or_throw(insert_and_verify(session, kHost, 0));
   ASSERT_LT(range.generation, 1U << 25);

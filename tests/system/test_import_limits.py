@@ -81,8 +81,6 @@ def test_a_pipe_imports_whole_without_temporary_space(make_rack, limit):
             == source.run_command("tenants", "--json").stdout)
 
 
-@pytest.mark.xfail(raises=AssertionError,
-                   reason="The import does not plan the segments of values of 5 to 10 kB.")
 def test_a_backup_of_a_small_full_pool_imports_whole(make_rack, tmp_path):
     exit_codes = []
     for pool_size, size_step in itertools.product(["32MiB", "36MiB"], [1, 7]):

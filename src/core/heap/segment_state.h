@@ -28,6 +28,9 @@ inline constexpr std::uint8_t kUntiledLabel = 8;
 inline constexpr std::uint8_t kCopyLabel = 16;
 // No slot references the segment, but read sections still may.
 inline constexpr std::uint8_t kRetiredLabel = 32;
+// A closed segment that nobody may reopen, because a destination holds copies of all its values.
+// The summary omits this bit.
+inline constexpr std::uint8_t kVictimLabel = 64;
 
 [[nodiscard]] constexpr std::uint8_t get_label(ObjectKind kind, std::uint8_t extra_label = 0) {
   return (kind == ObjectKind::page ? kPageLabel : kValueLabel) | extra_label;
@@ -47,9 +50,9 @@ struct SegmentWords {
   std::uint64_t garbage;
   // Zero, or the claim of the latest cleaner: a truncated epoch above a random number.
   std::uint64_t cleaner;
-  // In a page segment, the high bits of its generation. In a value segment it is unused, and holds
-  // tags of tenants if release 0.2.0 or 0.1.0 wrote the segment.
-  std::uint64_t tenants;
+  // In a page segment, the high bits of its generation. In a cleaner's bound destination, the id of
+  // the victim plus one. Otherwise zero.
+  std::uint64_t auxiliary;
   // A SegmentSummary, which only the owner writes. Zero while the segment is free.
   std::uint64_t summary;
 };
@@ -90,7 +93,8 @@ struct Segment {
   }
   [[nodiscard]] bool is_closed() const {
     return permission.owner == Incarnation::none && !permission.is_writable &&
-           (has_label(permission, 0) || has_label(permission, kUntiledLabel));
+           (has_label(permission, 0) || has_label(permission, kUntiledLabel) ||
+            has_label(permission, kVictimLabel));
   }
   // Whether only a stray store can have written the permission word.
   [[nodiscard]] bool is_malformed(const Geometry& geometry) const {
@@ -121,15 +125,16 @@ struct SegmentState : Segment {
   // Identifies one use of a page segment, with 64 random bits. The high ones are zero if a node of
   // version 0.1 opened the segment.
   [[nodiscard]] std::uint64_t get_page_generation() const {
-    return words.tenants ^ get_summary().generation;
+    return words.auxiliary ^ get_summary().generation;
   }
   [[nodiscard]] std::uint64_t get_live_bytes() const {
     return permission.sealed_bytes - garbage_bytes;
   }
   [[nodiscard]] bool may_be_empty() const { return get_live_bytes() <= uncertain_bytes; }
-  // Whether it is free, or can become free without a destination for copies.
+  // Whether it is free, or any node can make it free without a destination for copies.
   [[nodiscard]] bool is_spare() const {
-    return !is_pinned && (is_free() || is_retired() || get_kind() == ObjectKind::page);
+    return is_free() || is_retired() ||
+           (get_kind() == ObjectKind::page && is_closed() && !is_pinned);
   }
   [[nodiscard]] bool is_marked() const {
     return get_kind() == ObjectKind::page && (usage.last_use & kMarkedBit) != 0;
@@ -148,6 +153,13 @@ struct SegmentState : Segment {
                             !is_due(segment_bytes) && permission.sealed_bytes < segment_bytes;
     return can_reopen ? segment_bytes - permission.sealed_bytes : 0;
   }
+};
+
+// A destination that an interrupted cleaning has left with some linked copies. This node owns it as
+// unscanned.
+struct BoundDestination {
+  Segment segment;
+  SegmentId victim;
 };
 
 // `ports` has the port words of all nodes, by node id.

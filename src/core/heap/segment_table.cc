@@ -11,6 +11,7 @@ namespace {
 using Kind = WordOperation::Kind;
 
 constexpr std::size_t kGarbageField = offsetof(SegmentWords, garbage);
+constexpr std::size_t kAuxiliaryField = offsetof(SegmentWords, auxiliary);
 constexpr std::size_t kSummaryField = offsetof(SegmentWords, summary);
 
 // The garbage word is kNoGarbageWord + count * kGarbageMultiplier. The count has the lines of
@@ -199,7 +200,7 @@ std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label)
   // The zero in `cleaner` ends every claim on what the segment held before.
   const auto desired = std::bit_cast<decltype(previous)>(SegmentWords{
       .garbage = kNoGarbageWord,
-      .tenants = segment.get_kind() == ObjectKind::page ? generation ^ summary.generation : 0,
+      .auxiliary = segment.get_kind() == ObjectKind::page ? generation ^ summary.generation : 0,
       .summary = std::bit_cast<std::uint64_t>(summary)});
   std::array<WordOperation, kSegmentWordCount> resets;
   for (std::size_t index = 0; index < resets.size(); ++index) {
@@ -339,6 +340,19 @@ void SegmentTable::seal_copies(Segment& segment, std::uint64_t bytes) {
   segment.permission = sealed;
 }
 
+void SegmentTable::store_victim(SegmentId destination, std::optional<SegmentId> victim) {
+  auto stores =
+      make_stores({{Segment{destination}}}, kAuxiliaryField, [&](const Segment&, std::uint64_t) {
+        return victim ? std::uint64_t{to_integer(*victim)} + 1 : 0;
+      });
+  port_.execute(stores);
+}
+
+std::optional<SegmentId> SegmentTable::load_victim(SegmentId destination) {
+  const std::uint64_t id = port_.load_word(get_word_offset(destination, kAuxiliaryField)) - 1;
+  return id < layout_.geometry.segment_count ? std::optional(SegmentId(id)) : std::nullopt;
+}
+
 bool SegmentTable::retire_segment(Segment& segment) {
   if (!change_permission(
           segment, {port_.get_incarnation(), false, get_label(segment.get_kind(), kRetiredLabel)}))
@@ -358,7 +372,7 @@ void SegmentTable::free_segment(const Segment& segment) {
 
 bool SegmentTable::confirm_summary(const SegmentState& state) {
   const SegmentSummary summary = state.get_summary();
-  if (summary.label == state.permission.label &&
+  if (summary.label == (state.permission.label & ~kVictimLabel) &&
       summary.sealed_count * kSealBytes == state.permission.sealed_bytes &&
       state.permission.sealed_bytes <= layout_.geometry.get_segment_bytes()) {
     return true;
@@ -368,16 +382,20 @@ bool SegmentTable::confirm_summary(const SegmentState& state) {
   return false;
 }
 
-// A cleaner links copies only after its summary includes them, so the prefix may be the longer.
+// A cleaner links copies only after its summary includes them, so the prefix may be the longer. A
+// destination without a prefix may be about to be bound.
 std::vector<Segment> SegmentTable::take_over_orphans(std::span<const Segment> orphans) {
   const std::vector<WordOperation> summaries = load_fields(orphans, kSummaryField);
+  const std::vector<WordOperation> bindings = load_fields(orphans, kAuxiliaryField);
   std::vector<Segment> unscanned;
   std::vector<Segment> intact;
   for (std::size_t index = 0; index < orphans.size(); ++index) {
     const Segment& segment = orphans[index];
     const Permission& permission = segment.permission;
     const auto summary = std::bit_cast<SegmentSummary>(summaries[index].result);
-    const bool is_copy = permission.is_writable && has_label(permission, kCopyLabel) &&
+    const bool is_bound = (bindings[index].result != 0 || permission.sealed_bytes == 0) &&
+                          !RACKPOOL_MUTANT(close_bound_destination);
+    const bool is_copy = permission.is_writable && has_label(permission, kCopyLabel) && !is_bound &&
                          summary.sealed_count * kSealBytes <= permission.sealed_bytes;
     const bool is_intact = (is_copy || segment.is_retired()) &&
                            (summary.label & ~kUntiledLabel) == permission.label &&

@@ -68,6 +68,9 @@ class SegmentTable {
   void close_segments(std::span<const Segment> segments);
   // Extends the sealed prefix of a cleaner's open segment by `bytes`.
   void seal_copies(Segment& segment, std::uint64_t bytes);
+  // Binds `destination`, a value segment of this node, to `victim`, or ends its binding.
+  void store_victim(SegmentId destination, std::optional<SegmentId> victim);
+  [[nodiscard]] std::optional<SegmentId> load_victim(SegmentId destination);
   // Takes a closed segment that no slot references. Fails if its permission has changed.
   bool retire_segment(Segment& segment);
   // Frees an owned segment that neither a slot nor a read section references.
@@ -76,8 +79,8 @@ class SegmentTable {
   // Returns whether the summary confirms `state`, a closed segment's. Otherwise it also calls
   // `request_audit`. The summary must have been loaded after the permission word.
   [[nodiscard]] bool confirm_summary(const SegmentState& state);
-  // Takes ownership of revoked nodes' segments. Returns those that are retired or hold only copies,
-  // and calls `request_audit` for the others.
+  // Takes ownership of revoked nodes' segments. Returns those that are retired or are unbound
+  // destinations, and calls `request_audit` for the others.
   [[nodiscard]] std::vector<Segment> take_over_orphans(std::span<const Segment> orphans);
   // Takes ownership of `segments` as unscanned.
   void request_audit(std::span<const Segment> segments);

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "core/base/errors.h"
+#include "core/layout/cleaning_reserve.h"
 
 namespace rackpool {
 namespace {
@@ -93,7 +94,8 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
   RACKPOOL_TRY(check_range("node_count + application_count", geometry.port_count,
                            parameters.node_count, kMaxNodeCount));
   RACKPOOL_TRY(check_range("log2 of segment_bytes", geometry.segment_shift, 12, 30));
-  RACKPOOL_TRY(check_range("the segment count", geometry.segment_count, 2, kMaxSegmentCount));
+  RACKPOOL_TRY(
+      check_range("the segment count", geometry.segment_count, kMinSegmentCount, kMaxSegmentCount));
   RACKPOOL_TRY(check_range("index_capacity", parameters.index_capacity, 1, kMaxIndexCapacity));
   RACKPOOL_TRY(check_range("lock_capacity", parameters.lock_capacity, 1, kMaxLockCapacity));
   RACKPOOL_TRY(check_range("fingerprint_bits", parameters.fingerprint_bits, 1, 16));
@@ -185,8 +187,16 @@ Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
     return make_error(ErrorCode::invalid_argument,
                       concatenate("segment_bytes is ", segment_bytes, ", not a power of two"));
   }
-  RACKPOOL_TRY(
-      check_range("the pool size", options.pool_bytes, 2 * segment_bytes, kMaxPoolBytes, " bytes"));
+  if (options.pool_bytes / segment_bytes < kMinSegmentCount) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate("the pool size is ", options.pool_bytes, " bytes, but must be at least ",
+                    kMinSegmentCount * segment_bytes, " bytes: ", kMinSegmentCount, " segments of ",
+                    segment_bytes, " bytes, of which cleaning reserves ",
+                    count_reserved_segments(kMinSegmentCount)));
+  }
+  RACKPOOL_TRY(check_range("the pool size", options.pool_bytes, kMinSegmentCount * segment_bytes,
+                           kMaxPoolBytes, " bytes"));
   RACKPOOL_TRY(check_range("round_trip_latency", options.round_trip_latency, 0s, 1s));
   if (options.is_native &&
       (options.cache_mode != CacheMode::fast || options.round_trip_latency != Duration{})) {

@@ -153,13 +153,13 @@ Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& req
   const std::uint8_t label = get_label(request.kind);
   const bool is_value = request.kind == ObjectKind::value;
   Shortage shortage = check_limits(request, estimate, 1);
-  if (is_value && estimate.is_reserve_exhausted()) return shortage;
   std::optional<Segment> segment =
       table_.open_segment(estimate.get_sample(), label, request.bytes, shortage == Shortage::none);
   const bool is_new = segment && segment->permission.sealed_bytes == 0;
-  if (is_new && is_value && max_estimate_reuse_count_ == 0 && estimate.is_near_value_limit()) {
+  if (is_new && is_value && estimate.can_race_into_reserve()) {
     // Other nodes may have passed the first check at the same time.
-    shortage = check_limits(request, estimate_space(estimate.get_seed()), 0);
+    if (!RACKPOOL_MUTANT(skip_reserve_recheck))
+      shortage = check_limits(request, estimate_space(estimate.get_seed()), 0);
     if (shortage != Shortage::none) table_.free_segment(*std::exchange(segment, std::nullopt));
   } else if (is_new && !is_value) {
     page_usage_.initialize_segment(segment->id, estimate.estimate_page_segment_count());

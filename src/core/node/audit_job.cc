@@ -145,7 +145,9 @@ Duration AuditJob::continue_audit() {
   sealing_deadline_.reset();
 
   if (std::exchange(is_scan_complete_, false)) {
-    callbacks_.on_segments_due(audit_->finish_audit());
+    const IndexAudit::Findings findings = audit_->finish_audit();
+    callbacks_.on_segments_due(findings.due);
+    std::ranges::for_each(findings.bound_destinations, callbacks_.on_cleaning_interrupted);
     audit_.reset();
     return Duration::zero();
   }

@@ -17,6 +17,7 @@ class AuditJob {
     DueSegmentHandler on_segments_due;
     // This node has taken over a segment that still needs a grace period.
     std::function<void(const Segment&)> on_segment_retired;
+    std::function<void(const BoundDestination&)> on_cleaning_interrupted;
   };
 
   AuditJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,

@@ -13,14 +13,14 @@ constexpr std::uint64_t kMaxCreditSegmentCount = 8;
 // this one's last attempt. Cleaners that are all slow thus leave each other alone.
 constexpr std::uint64_t kMinOvertakingEpochs = 32;
 constexpr std::uint64_t kOvertakingFactor = 4;
-// Each has up to 4 MiB of buffers, and a destination of its own.
+// Each has up to 5 MiB of buffers, 32 bytes for each object of its victim, and a destination.
 constexpr std::size_t kMaxHelperCount = 7;
 
 }  // namespace
 
 CleaningJob::Cleaner::Cleaner(CleaningJob& job)
     : segments(job.port_, job.layout_, job.runtime_, job.table_, job.membership_.get_sections(),
-               job.damage_, &job.destination_claims_) {}
+               job.damage_, job.destination_claims_) {}
 
 CleaningJob::CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
                          SegmentTable& table, PageUsage& page_usage, const DamageReporter& damage,
@@ -44,6 +44,7 @@ void CleaningJob::start(std::function<void()> on_malformed_segment) {
 PendingRecoveryWork CleaningJob::finish_cleaning() {
   if (close_destinations(Duration::zero())) return PendingRecoveryWork::unknown;
   const std::lock_guard lock(mutex_);
+  if (!bound_destinations_.empty()) return PendingRecoveryWork::unknown;
   return retired_.empty() && due_.empty() && admitted_.empty() && retry_times_.empty()
              ? PendingRecoveryWork::none
              : PendingRecoveryWork::segments;
@@ -100,9 +101,18 @@ void CleaningJob::add_retired(const Segment& segment) {
   worker_.wake();
 }
 
+void CleaningJob::add_bound_destination(const BoundDestination& destination) {
+  {
+    const std::lock_guard lock(mutex_);
+    bound_destinations_.push_back(destination);
+  }
+  worker_.wake();
+}
+
 Duration CleaningJob::run_step() {
   port_.register_thread();
   free_expired();
+  resume_cleanings();
   const bool has_more_due = clean_due_segment();
   // Its wait for admission would delay each due segment.
   const bool has_more_demand = admitted_.empty() && clean_for_demand(cleaner_);
@@ -112,7 +122,7 @@ Duration CleaningJob::run_step() {
   if (has_more_due || has_more_demand) return Duration::zero();
 
   const std::lock_guard lock(mutex_);
-  if (!retired_.empty()) return layout_.parameters.tick_interval;
+  if (!retired_.empty() || !bound_destinations_.empty()) return layout_.parameters.tick_interval;
   return has_destination ? std::min(idle_timeout, retry_delay) : retry_delay;
 }
 
@@ -160,6 +170,34 @@ void CleaningJob::free_expired() {
   }
 }
 
+void CleaningJob::resume_cleanings() {
+  std::unique_lock lock(mutex_);
+  const std::vector<BoundDestination> destinations = std::exchange(bound_destinations_, {});
+  lock.unlock();
+  for (const BoundDestination& destination : destinations) {
+    if (try_resume_cleaning(destination)) {
+      table_.store_victim(destination.segment.id, std::nullopt);
+      // The first audit has counted the copies that were not linked yet as garbage.
+      table_.request_audit({&destination.segment, 1});
+    } else {
+      const std::lock_guard retry_lock(mutex_);
+      bound_destinations_.push_back(destination);
+    }
+  }
+}
+
+bool CleaningJob::try_resume_cleaning(const BoundDestination& destination) {
+  const SegmentState victim = table_.load_state(destination.victim);
+  if (victim.get_kind() != ObjectKind::value || victim.id == destination.segment.id) return true;
+  // An audit will close the victim, unless it has been reused as a destination.
+  if (has_label(victim.permission, kUnscannedLabel))
+    return table_.load_victim(victim.id).has_value();
+  // With another label, the victim has been emptied.
+  if (!victim.is_closed() || has_label(victim.permission, 0)) return true;
+  return !is_claimed(cleaner_, victim) &&
+         clean_segment(cleaner_, victim, destination.segment.id).has_linked_copies;
+}
+
 bool CleaningJob::clean_due_segment() {
   if (admitted_.empty()) {
     std::unique_lock lock(mutex_);
@@ -200,13 +238,22 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
       })) {
     on_malformed_segment_();
   }
-  const SpaceEstimate::Victim victim = estimate.choose_victim(
-      port_.get_incarnation(), demand, page_usage_,
-      [&](const SegmentState& state) { return is_claimed(cleaner, state); },
-      cleaner.segments.get_destination_bytes());
-  const SegmentCleaner::Outcome outcome = victim.segment != nullptr
-                                              ? clean_segment(cleaner, *victim.segment)
-                                              : SegmentCleaner::Outcome{};
+  const auto choose_victim = [&](std::optional<std::uint64_t> destination_bytes) {
+    return estimate.choose_victim(
+        port_.get_incarnation(), demand, page_usage_,
+        [&](const SegmentState& state) { return is_claimed(cleaner, state); }, destination_bytes);
+  };
+  SpaceEstimate::Victim victim = choose_victim(cleaner.segments.get_destination_bytes());
+  SegmentCleaner::Outcome outcome;
+  if (victim.segment != nullptr) outcome = clean_segment(cleaner, *victim.segment);
+  // The victim's values did not fit into the tails, so only an eviction can make room for them.
+  if (outcome.needs_destination) {
+    const SpaceEstimate::Victim page_victim = choose_victim(std::nullopt);
+    if (page_victim.segment != nullptr && page_victim.segment->get_kind() == ObjectKind::page) {
+      victim = page_victim;
+      outcome = clean_segment(cleaner, *victim.segment);
+    }
+  }
   if (victim.is_last_resort) close_destination(cleaner);
 
   // A lost race for the victim costs a little credit too, which bounds the retries.
@@ -224,13 +271,17 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
   return victim.segment != nullptr && !outcome.needs_destination;
 }
 
-SegmentCleaner::Outcome CleaningJob::clean_segment(Cleaner& cleaner, const SegmentState& victim) {
+SegmentCleaner::Outcome CleaningJob::clean_segment(Cleaner& cleaner, const SegmentState& victim,
+                                                   std::optional<SegmentId> bound_destination) {
   const SectionTable& sections = membership_.get_sections();
   const Epoch start_epoch = sections.get_node_epoch();
-  const SegmentCleaner::Outcome outcome = cleaner.segments.clean_segment(victim, [this] {
+  const auto on_progress = [this] {
     free_expired();
     return !worker_.is_stopping();
-  });
+  };
+  const SegmentCleaner::Outcome outcome =
+      bound_destination ? cleaner.segments.resume_cleaning(victim, *bound_destination, on_progress)
+                        : cleaner.segments.clean_segment(victim, on_progress);
   if (outcome.retired) add_retired(*outcome.retired);
   enqueue_segments(cleaner.segments.take_due());
   (victim.get_kind() == ObjectKind::page ? counters_.evicted_bytes : counters_.evacuated_bytes)

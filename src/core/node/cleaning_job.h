@@ -35,6 +35,8 @@ class CleaningJob {
   void enqueue_segments(std::span<const SegmentId> segments);
   // Frees `segment`, which this node owns as retired, after a grace period from now.
   void add_retired(const Segment& segment);
+  // Resumes the interrupted cleaning that has left `destination`.
+  void add_bound_destination(const BoundDestination& destination);
 
  private:
   struct RetiredSegment {
@@ -62,7 +64,13 @@ class CleaningJob {
   // Each returns whether it has made an attempt.
   bool clean_due_segment();
   bool clean_for_demand(Cleaner& cleaner);
-  SegmentCleaner::Outcome clean_segment(Cleaner& cleaner, const SegmentState& victim);
+  // Makes one attempt for each of `bound_destinations_`.
+  void resume_cleanings();
+  // Returns whether the victim no longer needs the copies in `destination`.
+  bool try_resume_cleaning(const BoundDestination& destination);
+  // With a `bound_destination`, it only links the copies in that segment.
+  SegmentCleaner::Outcome clean_segment(Cleaner& cleaner, const SegmentState& victim,
+                                        std::optional<SegmentId> bound_destination = {});
   [[nodiscard]] bool is_claimed(const Cleaner& cleaner, const SegmentState& state) const;
 
   Port& port_;
@@ -79,6 +87,7 @@ class CleaningJob {
   Mutex mutex_;
   std::deque<RetiredSegment> retired_;
   std::vector<SegmentId> due_;
+  std::vector<BoundDestination> bound_destinations_;
   SpaceDemand demand_;
   // How many bytes the job may still free without a further request.
   std::uint64_t credit_bytes_ = 0;

@@ -69,6 +69,7 @@ void Member::start(std::function<void(const char* reason)> on_detached,
       .on_rollback_needed = [this] { recovery.request_recovery(); },
       .on_segments_due = enqueue_segments,
       .on_segment_retired = [this](const Segment& segment) { cleaning.add_retired(segment); },
+      .on_cleaning_interrupted = std::bind_front(&CleaningJob::add_bound_destination, &cleaning),
   });
   membership.start({
       .on_renewal =

@@ -12,7 +12,6 @@ namespace rackpool {
 namespace {
 
 constexpr std::size_t kCleanerField = offsetof(SegmentWords, cleaner);
-constexpr std::uint64_t kReadBackBytes = 8 * kSealBytes;
 constexpr std::uint8_t kDestinationLabel = get_label(ObjectKind::value, kCopyLabel);
 
 // It covers every field but `result`.
@@ -33,21 +32,15 @@ bool needs_unlinking(const Layout& layout, Slot slot) {
   return slot.is_committed() && slot.is_in_bounds(layout);
 }
 
-// Copies that a failed cleaner has sealed but not linked waste their destination. If no other
-// segment is spare, the rest of the victim's `live_bytes` must fit behind them. Returns the batch
-// size that ensures this, or no limit if the fillers of such batches would take over half the
-// slack.
-std::uint64_t compute_max_batch_bytes(std::uint64_t destination_bytes, std::uint64_t live_bytes) {
-  const std::uint64_t slack_bytes = destination_bytes - std::min(destination_bytes, live_bytes);
-  const std::uint64_t batch_bytes = std::max(slack_bytes / 4, kSealBytes);
-  return (live_bytes / batch_bytes + 2) * kSealBytes <= slack_bytes / 2 ? batch_bytes : kAllOnes;
+bool are_intact(std::span<const LinkedObject> objects) {
+  return std::ranges::all_of(objects, &LinkedObject::is_intact);
 }
 
 }  // namespace
 
 SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtime,
                                SegmentTable& table, SectionTable& sections,
-                               const DamageReporter& damage, DestinationClaims* claims)
+                               const DamageReporter& damage, DestinationClaims& claims)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
@@ -55,64 +48,54 @@ SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtim
       section_table_(sections),
       sections_(sections, sections.claim_slot()),
       damage_(damage),
-      claims_(claims != nullptr ? *claims : own_claims_),
+      claims_(claims),
       walker_(port, layout, sections_),
-      verification_walker_(port, layout, sections_) {}
+      verification_walker_(port, layout, sections_),
+      copier_(port) {}
 
 SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim,
-                                                      const std::function<bool()>& on_progress) {
-  const Outcome outcome = run_attempt(victim, on_progress);
-  if (std::exchange(has_claimed_free_, false)) --claims_.active_count;
+                                                      const ProgressHandler& on_progress) {
+  const Outcome outcome = run_attempt(victim, on_progress, [&] {
+    return victim.get_kind() == ObjectKind::page ? unlink_pages() : move_values(on_progress);
+  });
+  if (std::exchange(has_claimed_free_, false)) --claims_.bound_count;
   return outcome;
 }
 
+// The binding is only a hint. A slot changes only to a copy that equals its current object.
+SegmentCleaner::Outcome SegmentCleaner::resume_cleaning(const SegmentState& victim,
+                                                        SegmentId destination,
+                                                        const ProgressHandler& on_progress) {
+  const SegmentRange range{layout_.get_segment_offset(destination),
+                           layout_.geometry.get_segment_bytes(), ObjectKind::value};
+  return run_attempt(victim, on_progress, [&] {
+    copier_.match_copies(objects_, walker_.list_objects(range), range.offset);
+    // Only damage to the pool makes a copy differ, so its source is left to a later attempt.
+    if (!verify_copies(objects_, destination)) {
+      std::erase_if(objects_, [&](const LinkedObject& object) {
+        return object.is_intact() && !copier_.verify_copies({&object, 1}, range.offset);
+      });
+    }
+    outcome_.has_linked_copies = check_claim() && link_copies(objects_, destination, on_progress);
+    if (outcome_.removed_bytes != 0) RACKPOOL_EVENT(cleaning_resumed, to_integer(victim.id));
+    return outcome_.has_linked_copies;
+  });
+}
+
 SegmentCleaner::Outcome SegmentCleaner::run_attempt(const SegmentState& victim,
-                                                    const std::function<bool()>& on_progress) {
+                                                    const ProgressHandler& on_progress,
+                                                    const std::function<bool()>& remove_objects) {
   // A pause inside the attempt would only get this cleaner overtaken.
   const SectionStack::PacedCall call(sections_, Duration::zero());
   outcome_ = {};
-  victim_live_bytes_ = victim.get_live_bytes();
-  max_batch_bytes_ = kAllOnes;
-  pending_.clear();
-  const std::uint64_t length = victim.permission.sealed_bytes;
-  // The walk also loads bytes that were never stored.
-  if (!try_allocate_range({layout_.get_segment_offset(victim.id), length}) || !claim_victim(victim))
-    return outcome_;
-  std::uint64_t pending_bytes = 0;
-  bool can_continue = true;
-  const auto visit = [&](std::span<const LinkedObject> found) {
-    for (const LinkedObject object : found) {
-      if (!object.is_intact()) return can_continue = false;
-      if (!needs_unlinking(layout_, object.slot)) continue;
-      pending_.push_back(object);
-      pending_bytes += get_block_bytes(object.size_class);
-      if (pending_bytes < kBatchBytes || victim_.get_kind() == ObjectKind::page) continue;
-      pending_bytes = 0;
-      if (!remove_pending()) return can_continue = false;
-    }
-    return can_continue = on_progress();
-  };
-  const SegmentRange range{layout_.get_segment_offset(victim.id), length, victim.get_kind()};
+  if (!claim_victim(victim)) return outcome_;
+  const bool holds_values = victim.get_kind() == ObjectKind::value;
   // Otherwise it could get a buffer that the first walk frees, and suffer the same stray stores.
-  if (range.kind == ObjectKind::value) verification_walker_.reserve_scratch();
-  const std::uint64_t walked_bytes = walk_victim(walker_, range, visit);
-  const bool needs_verification = range.kind == ObjectKind::value && walked_bytes == length;
-
-  if (can_continue && remove_pending() &&
-      (!needs_verification || verify_unlinked(range, on_progress))) {
-    std::optional<SectionGuard> section(sections_);
-    const bool is_claimed = check_claim();
-    if (is_claimed && walked_bytes < length) {
-      RACKPOOL_EVENT(damaged_segment_found, to_integer(victim.id));
-      // Both calls allocate. If the segment is reused meanwhile, its audit is merely needless.
-      section.reset();
-      table_.request_audit({&victim_, 1});
-      damage_.report(layout_.get_segment_offset(victim.id) + walked_bytes,
-                     std::min(kMaxPrefixBytes, length - walked_bytes), "object header");
-    } else if (is_claimed && table_.retire_segment(victim_)) {
-      outcome_.retired = victim_;
-      return outcome_;
-    }
+  if (holds_values) verification_walker_.reserve_scratch();
+  if (list_objects(on_progress) && remove_objects() &&
+      (!holds_values || verify_unlinked(on_progress)) && retire_victim()) {
+    outcome_.retired = victim_;
+    return outcome_;
   }
   RACKPOOL_EVENT(cleaning_abandoned, to_integer(victim.id));
   if (table_.load_state(victim.id).get_summary().generation == victim_generation_)
@@ -122,28 +105,15 @@ SegmentCleaner::Outcome SegmentCleaner::run_attempt(const SegmentState& victim,
   return outcome_;
 }
 
-std::uint64_t SegmentCleaner::walk_victim(SegmentWalker& walker, SegmentRange range,
-                                          const SegmentWalker::Visitor& visit) const {
-  if (!has_label(victim_.permission, kUntiledLabel)) return walker.walk_range(range, visit);
-  walker.search_ranges({&range, 1}, visit);
-  return range.size;
-}
-
-bool SegmentCleaner::verify_unlinked(SegmentRange range, const std::function<bool()>& on_progress) {
-  if (RACKPOOL_MUTANT(take_marker_as_unlinked)) return true;
-  bool is_unlinked = true;
-  const auto visit = [&](std::span<const LinkedObject> found) {
-    for (const LinkedObject& object : found) is_unlinked &= !needs_unlinking(layout_, object.slot);
-    return is_unlinked = is_unlinked && on_progress();
-  };
-  return walk_victim(verification_walker_, range, visit) == range.size && is_unlinked;
+std::uint64_t SegmentCleaner::make_claim() const {
+  return to_integer(section_table_.get_node_epoch()) << 32 |
+         static_cast<std::uint32_t>(runtime_.get_random()) | 1;
 }
 
 bool SegmentCleaner::claim_victim(const SegmentState& victim) {
   const PoolOffset offset = table_.get_word_offset(victim.id, kCleanerField);
   victim_ = {victim.id, victim.permission};
-  claim_ = to_integer(section_table_.get_node_epoch()) << 32 |
-           static_cast<std::uint32_t>(runtime_.get_random()) | 1;
+  claim_ = make_claim();
   if (port_.compare_exchange(offset, victim.words.cleaner, claim_) != victim.words.cleaner)
     return false;
   if (victim.words.cleaner != 0) RACKPOOL_EVENT(cleaner_overtaken, to_integer(victim.id));
@@ -166,139 +136,196 @@ bool SegmentCleaner::check_claim() {
   return victim_.get_kind() != ObjectKind::page || !PinTable(port_, layout_).is_pinned(victim_.id);
 }
 
-bool SegmentCleaner::remove_pending() {
-  std::span<const LinkedObject> objects = pending_;
-  if (victim_.get_kind() == ObjectKind::page && !objects.empty()) {
-    RACKPOOL_EVENT(eviction_started, to_integer(victim_.id));
+std::uint64_t SegmentCleaner::walk_victim(SegmentWalker& walker,
+                                          const SegmentWalker::Visitor& visit) const {
+  const SegmentRange range{layout_.get_segment_offset(victim_.id), victim_.permission.sealed_bytes,
+                           victim_.get_kind()};
+  if (!has_label(victim_.permission, kUntiledLabel)) return walker.walk_range(range, visit);
+  walker.search_ranges({&range, 1}, visit);
+  return range.size;
+}
+
+bool SegmentCleaner::list_objects(const ProgressHandler& on_progress) {
+  objects_.clear();
+  bool can_continue = true;
+  const std::uint64_t walked_bytes = walk_victim(walker_, [&](std::span<const LinkedObject> found) {
+    for (const LinkedObject object : found) {
+      if (!object.is_intact()) return can_continue = false;
+      if (needs_unlinking(layout_, object.slot)) objects_.push_back(object);
+    }
+    return can_continue = on_progress();
+  });
+  const std::uint64_t sealed_bytes = victim_.permission.sealed_bytes;
+  if (!can_continue || walked_bytes == sealed_bytes) return can_continue;
+  // If the victim is reused after this check, its audit is merely needless.
+  if (!check_claim()) return false;
+  RACKPOOL_EVENT(damaged_segment_found, to_integer(victim_.id));
+  table_.request_audit({&victim_, 1});
+  damage_.report(layout_.get_segment_offset(victim_.id) + walked_bytes,
+                 std::min(kMaxPrefixBytes, sealed_bytes - walked_bytes), "object header");
+  return false;
+}
+
+bool SegmentCleaner::verify_unlinked(const ProgressHandler& on_progress) {
+  if (RACKPOOL_MUTANT(take_marker_as_unlinked)) return true;
+  bool is_unlinked = true;
+  const auto visit = [&](std::span<const LinkedObject> found) {
+    for (const LinkedObject& object : found) is_unlinked &= !needs_unlinking(layout_, object.slot);
+    return is_unlinked = is_unlinked && on_progress();
+  };
+  return walk_victim(verification_walker_, visit) == victim_.permission.sealed_bytes && is_unlinked;
+}
+
+bool SegmentCleaner::retire_victim() {
+  const SectionGuard section(sections_);
+  return check_claim() && table_.retire_segment(victim_);
+}
+
+bool SegmentCleaner::unlink_pages() {
+  if (objects_.empty()) return true;
+  RACKPOOL_EVENT(eviction_started, to_integer(victim_.id));
+  changes_.clear();
+  std::uint64_t checksum = 0;
+  for (const LinkedObject page : objects_) {
+    if (!page.is_intact()) return false;
+    // A second slot of a page, or one of the wrong kind, may have replaced the slot of a value.
+    const bool is_duplicate =
+        !changes_.empty() && Slot(changes_.back().expected).get_offset() == page.slot.get_offset();
+    const std::uint64_t lost_word = make_lost_page_word(page.slot);
+    if (is_duplicate) {
+      checksum -= compute_checksum(changes_.back());
+      changes_.back() =
+          make_slot_clear(changes_.back().offset, changes_.back().expected, lost_word);
+      checksum += compute_checksum(changes_.back());
+    }
+    const bool is_stray = is_duplicate || page.slot.get_kind() != ObjectKind::page;
+    const WordOperation change =
+        make_slot_clear(page.offset, page.slot.get_word(),
+                        is_stray ? lost_word : layout_.index.get_cleared_word(page.offset));
+    checksum += compute_checksum(change);
+    changes_.push_back(change);
+  }
+  return change_slots(checksum);
+}
+
+// The first values fill the tails of other segments. A free segment holds all that remain.
+bool SegmentCleaner::move_values(const ProgressHandler& on_progress) {
+  for (std::span<LinkedObject> objects = objects_; !objects.empty();) {
+    if (!are_intact(objects) || !open_destination(get_block_bytes(objects[0].size_class)))
+      return false;
+    std::uint64_t position = get_checked(destination_).permission.sealed_bytes;
+    std::size_t count = 0;
+    for (; count < objects.size(); ++count) {
+      const std::uint64_t end = position + get_block_bytes(objects[count].size_class);
+      if (end > layout_.geometry.get_segment_bytes()) break;
+      objects[count].set_copy_position(std::exchange(position, end));
+    }
+    if (!move_to_destination(objects.first(count), on_progress)) return false;
+    objects = objects.subspan(count);
+  }
+  return true;
+}
+
+bool SegmentCleaner::move_to_destination(std::span<const LinkedObject> objects,
+                                         const ProgressHandler& on_progress) {
+  const SegmentId id = get_checked(destination_).id;
+  const std::uint64_t previous_sealed_bytes = get_checked(destination_).permission.sealed_bytes;
+  const std::uint64_t previous_removed_bytes = outcome_.removed_bytes;
+  const bool is_free_segment = previous_sealed_bytes == 0;
+  const bool is_bound = is_free_segment && !RACKPOOL_MUTANT(skip_destination_binding);
+  if (is_bound) table_.store_victim(id, victim_.id);
+
+  const bool has_copies = write_copies(objects, on_progress) && (!is_bound || freeze_victim());
+  if (!has_copies && is_free_segment) {
+    table_.free_segment(get_checked(std::exchange(destination_, std::nullopt)));
+    return false;
+  }
+  const bool is_complete = has_copies && link_copies(objects, id, on_progress);
+  if (!is_complete && is_bound) {
+    table_.request_audit({{get_checked(std::exchange(destination_, std::nullopt))}});
+    return false;
+  }
+  if (is_bound) table_.store_victim(id, std::nullopt);
+  const std::uint64_t linked_bytes = outcome_.removed_bytes - previous_removed_bytes;
+  if (linked_bytes != 0) RACKPOOL_EVENT(object_moved);
+  const Segment& destination = get_checked(destination_);
+  add_garbage(destination,
+              destination.permission.sealed_bytes - previous_sealed_bytes - linked_bytes);
+  return is_complete;
+}
+
+bool SegmentCleaner::write_copies(std::span<const LinkedObject> objects,
+                                  const ProgressHandler& on_progress) {
+  if (objects.empty() || !are_intact(objects)) return false;
+  Segment& destination = get_checked(destination_);
+  const PoolOffset offset = layout_.get_segment_offset(destination.id);
+  const std::uint64_t begin = destination.permission.sealed_bytes;
+  const std::uint64_t end =
+      objects.back().copy_position + get_block_bytes(objects.back().size_class);
+  const std::uint64_t sealed_end = round_up(end, kSealBytes);
+  for (std::span<const LinkedObject> remaining = objects; !remaining.empty();) {
+    const std::span<const LinkedObject> batch = ObjectCopier::take_batch(remaining);
+    if (!are_intact(batch)) return false;
+    copier_.store_copies(batch, offset);
+    if (!on_progress()) return false;
+  }
+  copier_.store_filler({offset + end, sealed_end - end});
+  // The bytes of a reused victim would leave the sealed prefix without valid headers.
+  if (!check_claim()) return false;
+
+  std::optional<bool> is_intact;
+  if (RACKPOOL_MUTANT(read_back_before_sealing)) is_intact = verify_copies(objects, destination.id);
+  table_.seal_copies(destination, sealed_end - begin);
+  if (is_intact ? *is_intact : verify_copies(objects, destination.id)) return true;
+  // A victim that was reused since the first load differs without any damage.
+  if (are_intact(objects) && check_claim())
+    damage_.report(offset + begin, end - begin, "copy of a value");
+  return false;
+}
+
+bool SegmentCleaner::verify_copies(std::span<const LinkedObject> objects, SegmentId destination) {
+  while (!objects.empty()) {
+    const std::span<const LinkedObject> batch = ObjectCopier::take_batch(objects);
+    if (!are_intact(batch) ||
+        !copier_.verify_copies(batch, layout_.get_segment_offset(destination)))
+      return false;
+  }
+  return true;
+}
+
+// A writer that has loaded the victim's words before the claim can still reopen it, unless its
+// permission changes. An untiled segment is never reopened.
+bool SegmentCleaner::freeze_victim() {
+  const std::uint64_t new_claim = make_claim();
+  const SectionGuard section(sections_);
+  if (!check_claim() || port_.compare_exchange(table_.get_word_offset(victim_.id, kCleanerField),
+                                               claim_, new_claim) != claim_)
+    return false;
+  claim_ = new_claim;
+  if (!has_label(victim_.permission, 0)) return true;
+  Permission frozen = victim_.permission;
+  frozen.label |= kVictimLabel;
+  return table_.change_permission(victim_, frozen);
+}
+
+bool SegmentCleaner::link_copies(std::span<const LinkedObject> objects, SegmentId destination,
+                                 const ProgressHandler& on_progress) {
+  const PoolOffset offset = layout_.get_segment_offset(destination);
+  while (!objects.empty()) {
     changes_.clear();
     std::uint64_t checksum = 0;
-    for (const LinkedObject page : std::exchange(objects, {})) {
-      if (!page.is_intact()) return false;
-      // A second slot of a page, or one of the wrong kind, may have replaced the slot of a value.
-      const bool is_duplicate = !changes_.empty() && Slot(changes_.back().expected).get_offset() ==
-                                                         page.slot.get_offset();
-      const std::uint64_t lost_word = make_lost_page_word(page.slot);
-      if (is_duplicate) {
-        checksum -= compute_checksum(changes_.back());
-        changes_.back().operand = lost_word;
-        checksum += compute_checksum(changes_.back());
-      }
-      const bool is_stray = is_duplicate || page.slot.get_kind() != ObjectKind::page;
-      const WordOperation change =
-          make_slot_clear(page.offset, page.slot.get_word(),
-                          is_stray ? lost_word : layout_.index.get_cleared_word(page.offset));
+    for (const LinkedObject object : ObjectCopier::take_batch(objects)) {
+      if (!object.is_intact()) return false;
+      const Slot copy(object.slot.get_tag(), offset + object.copy_position, object.size_class);
+      const WordOperation change{WordOperation::Kind::compare_exchange, object.offset,
+                                 copy.get_word(), object.slot.get_word()};
       checksum += compute_checksum(change);
       changes_.push_back(change);
     }
     if (!change_slots(checksum)) return false;
+    std::ignore = on_progress();
   }
-  while (!objects.empty()) {
-    if (!std::ranges::all_of(objects, &LinkedObject::is_intact)) return false;
-    if (!open_destination(get_block_bytes(objects[0].size_class))) return false;
-    const std::uint64_t free_bytes =
-        std::min(get_destination_bytes(),
-                 std::max<std::uint64_t>(max_batch_bytes_, get_block_bytes(objects[0].size_class)));
-    std::size_t count = 0;
-    std::uint64_t total_bytes = 0;
-    while (count < objects.size() &&
-           total_bytes + get_block_bytes(objects[count].size_class) <= free_bytes) {
-      total_bytes += get_block_bytes(objects[count++].size_class);
-    }
-    if (!move_objects(objects.first(count))) return false;
-    objects = objects.subspan(count);
-  }
-  pending_.clear();
   return true;
-}
-
-bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects) {
-  const PoolOffset begin = layout_.get_segment_offset(get_checked(destination_).id) +
-                           get_checked(destination_).permission.sealed_bytes;
-  const Bytes copies = load_copies(objects, begin, copies_);
-  // The bytes of a reused victim would leave the destination without valid headers.
-  if (!check_claim() || !try_allocate_range({begin, copies.size()})) return false;
-
-  changes_.clear();
-  PoolOffset offset = begin;
-  std::uint64_t checksum = 0;
-  for (const LinkedObject object : objects) {
-    if (!object.is_intact()) return false;
-    const Slot copy(object.slot.get_tag(), offset, object.size_class);
-    const WordOperation change{WordOperation::Kind::compare_exchange, object.offset,
-                               copy.get_word(), object.slot.get_word()};
-    checksum += compute_checksum(change);
-    changes_.push_back(change);
-    offset = offset + copy.get_block_bytes();
-  }
-  const std::uint64_t previous_bytes = outcome_.removed_bytes;
-  const bool is_complete = store_copies(objects, begin, copies) && change_slots(checksum);
-  if (outcome_.removed_bytes != previous_bytes) RACKPOOL_EVENT(object_moved);
-  add_garbage(get_checked(destination_), copies.size() - (outcome_.removed_bytes - previous_bytes));
-  return is_complete;
-}
-
-Bytes SegmentCleaner::load_copies(std::span<const LinkedObject> objects, PoolOffset begin,
-                                  std::vector<std::byte>& buffer) {
-  std::uint64_t total_bytes = 0;
-  for (const LinkedObject& object : objects) total_bytes += get_block_bytes(object.size_class);
-  const std::uint64_t padded_bytes = round_up(total_bytes, kSealBytes);
-  buffer.resize(std::max(buffer.size(), padded_bytes));
-  loads_.clear();
-  std::uint64_t position = 0;
-  for (const LinkedObject& object : objects) {
-    const Slot slot = object.slot;
-    if (loads_.empty() || loads_.back().offset + loads_.back().output.size() != slot.get_offset()) {
-      loads_.push_back({slot.get_offset(), std::span(buffer).subspan(position, 0), true});
-      if (RACKPOOL_MUTANT(skip_copy_invalidate)) loads_.back().invalidate_first = false;
-    }
-    position += get_block_bytes(object.size_class);
-    loads_.back().output = {loads_.back().output.data(), buffer.data() + position};
-  }
-  port_.load_batch(loads_);
-
-  position = 0;
-  for (const LinkedObject& object : objects) {
-    const MutableBytes block =
-        std::span(buffer).subspan(position, get_block_bytes(object.size_class));
-    relocate_object(block, object.slot.get_offset(), begin + position);
-    position += block.size();
-  }
-  if (padded_bytes != total_bytes) {
-    const FillerLine line = make_filler_line(begin + total_bytes, padded_bytes - total_bytes);
-    std::memset(&buffer[total_bytes], 0, padded_bytes - total_bytes);
-    std::memcpy(&buffer[total_bytes], line.data(), sizeof line);
-  }
-  return std::span(buffer).first(padded_bytes);
-}
-
-bool SegmentCleaner::store_copies(std::span<const LinkedObject> objects, PoolOffset begin,
-                                  Bytes copies) {
-  port_.store_and_flush({{LineWrite{begin, copies}}});
-  port_.barrier();
-  if (RACKPOOL_MUTANT(read_back_before_sealing)) {
-    const bool is_intact = verify_copies(objects, begin);
-    table_.seal_copies(get_checked(destination_), copies.size());
-    return is_intact;
-  }
-  table_.seal_copies(get_checked(destination_), copies.size());
-  return verify_copies(objects, begin);
-}
-
-bool SegmentCleaner::verify_copies(std::span<const LinkedObject> objects, PoolOffset begin) {
-  if (RACKPOOL_MUTANT(skip_copy_read_back)) return true;
-  // Not into `copies_`, where a repeated stray store would cause the same damage again.
-  const Bytes expected = load_copies(objects, begin, expected_copies_);
-  bool is_intact = true;
-  read_back_.resize(std::max(kReadBackBytes, port_.get_round_trip_bytes()));
-  for (std::uint64_t position = 0; position < expected.size(); position += read_back_.size()) {
-    const MutableBytes part =
-        std::span(read_back_).first(std::min(read_back_.size(), expected.size() - position));
-    port_.load_batch({{CachedLoad{begin + position, part, true}}});
-    is_intact &= std::memcmp(part.data(), &expected[position], part.size()) == 0;
-  }
-  // A victim that was reused since the first load differs without any damage.
-  if (!is_intact && check_claim()) damage_.report(begin, expected.size(), "copy of a value");
-  return is_intact;
 }
 
 // A compare-exchange that fails has lost to a commit or to another cleaner, which unlinked the
@@ -309,7 +336,8 @@ bool SegmentCleaner::change_slots(std::uint64_t checksum) {
     if (RACKPOOL_MUTANT(clean_outside_section)) section.reset();
     if (!check_claim() || sum_checksums(changes_) != checksum) return false;
     if (RACKPOOL_MUTANT(clean_replaced_object)) {
-      for (WordOperation& change : changes_) change.expected = port_.load_word(change.offset);
+      for (WordOperation& change : changes_)
+        change = {change.kind, change.offset, change.operand, port_.load_word(change.offset)};
       checksum = sum_checksums(changes_);
     }
     port_.execute_unordered(changes_);
@@ -339,29 +367,19 @@ bool SegmentCleaner::open_destination(std::uint64_t min_bytes) {
     destination_ = table_.reopen_segment(*last_destination_, kDestinationLabel, min_bytes);
     if (destination_) return true;
   }
-  // Each pending cleaner may claim a segment that `sample` still shows as free.
-  const std::uint32_t pending_count = claims_.pending_count++;
+  // Each searching cleaner may claim a segment that `sample` still shows as free.
+  const std::uint32_t searching_count = claims_.searching_count++;
   const bool is_only_claim =
-      pending_count == 0 && claims_.active_count == (has_claimed_free_ ? 1 : 0);
+      searching_count == 0 && claims_.bound_count == (has_claimed_free_ ? 1 : 0);
   std::vector<SegmentState> sample = table_.load_sample(runtime_.get_random());
   const std::uint64_t spare_count = std::ranges::count_if(sample, &SegmentState::is_spare);
   destination_ = table_.open_segment(sample, kDestinationLabel, min_bytes,
-                                     is_only_claim || spare_count > pending_count + 1);
-  const bool is_new = get_destination_bytes() == layout_.geometry.get_segment_bytes();
-  if (is_new && !std::exchange(has_claimed_free_, true)) ++claims_.active_count;
-  --claims_.pending_count;
-  if (spare_count <= (is_new ? 1 : 0)) {
-    max_batch_bytes_ = compute_max_batch_bytes(
-        get_destination_bytes(),
-        victim_live_bytes_ - std::min(victim_live_bytes_, outcome_.removed_bytes));
-  }
+                                     is_only_claim || spare_count > searching_count + 1);
+  const bool is_free_segment = get_destination_bytes() == layout_.geometry.get_segment_bytes();
+  if (is_free_segment && !std::exchange(has_claimed_free_, true)) ++claims_.bound_count;
+  --claims_.searching_count;
   outcome_.needs_destination = !destination_;
   return has_destination();
-}
-
-bool SegmentCleaner::try_allocate_range(PoolRange range) {
-  outcome_.needs_destination = !port_.try_allocate_range(range);
-  return !outcome_.needs_destination;
 }
 
 std::uint64_t SegmentCleaner::get_destination_bytes() const {

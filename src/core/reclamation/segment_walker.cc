@@ -77,6 +77,19 @@ void SegmentWalker::search_ranges(std::span<const SegmentRange> ranges, const Vi
   }
 }
 
+std::vector<PoolOffset> SegmentWalker::list_objects(SegmentRange range) {
+  std::vector<PoolOffset> offsets;
+  for (Walk walk{range.offset, range.offset + range.size, range.kind, true};
+       walk.position < walk.end && !walk.is_damaged;) {
+    load_windows(walk, get_max_window_bytes(port_));
+    for (const CachedLoad& window : windows_) parse_window(walk, window);
+    for (const auto& [offset, size_class] : objects_) offsets.push_back(offset);
+    objects_.clear();
+    buckets_.clear();
+  }
+  return offsets;
+}
+
 // Large objects usually come in runs of one size, so their headers are loaded on speculation.
 void SegmentWalker::load_windows(const Walk& walk, std::uint64_t window_bytes) {
   const bool skips_values = walk.stride >= kMinSkippedBytes;

@@ -23,12 +23,20 @@ struct SlotReference {
 struct LinkedObject : SlotReference {
   // From the object's header. No check covers the size class in a slot.
   SizeClass size_class;
+  // The position of a cleaner's copy in its destination segment.
+  std::uint32_t copy_position = 0;
   // Detects a stray store into this structure, which is in the application's heap.
   std::uint64_t checksum = compute_checksum();
 
   [[nodiscard]] std::uint64_t compute_checksum() const {
     return mix_bits(mix_bits(mix_bits(~to_integer(offset)) ^ slot.get_word()) ^
-                    static_cast<std::uint64_t>(size_class));
+                    (std::uint64_t{copy_position} << 8 | to_integer(size_class)));
+  }
+  // A damaged structure stays damaged.
+  void set_copy_position(std::uint64_t position) {
+    checksum ^= compute_checksum();
+    copy_position = static_cast<std::uint32_t>(position);
+    checksum ^= compute_checksum();
   }
   [[nodiscard]] bool is_intact() const { return checksum == compute_checksum(); }
 };
@@ -57,6 +65,9 @@ class SegmentWalker {
   std::uint64_t walk_range(SegmentRange range, const Visitor& visit);
   // The same for ranges that are not tiled, by trying every line as a header.
   void search_ranges(std::span<const SegmentRange> ranges, const Visitor& visit);
+  // Returns the offsets of the objects that tile `range`, linked or not, up to the first line that
+  // is neither a header nor a filler.
+  [[nodiscard]] std::vector<PoolOffset> list_objects(SegmentRange range);
 
  private:
   struct Walk {

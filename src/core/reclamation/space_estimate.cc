@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/reclamation/segment_cleaner.h"
-
 namespace rackpool {
 namespace {
 
@@ -42,7 +40,7 @@ SpaceEstimate::SpaceEstimate(const Layout& layout, SegmentTable& table, std::uin
       seed_(seed),
       sample_(table.load_sample(seed)) {
   const std::uint64_t count = sample_.size();
-  reserved_count_ = std::max(count / 40, std::min<std::uint64_t>((count + 12) / 16, 2));
+  reserved_count_ = count_reserved_segments(count);
   // Cleaning takes a grace period, so it runs ahead of demand: of one node that loads at the
   // registry's rate, and of many nodes that each claim a segment at the same time.
   const std::uint64_t node_count =
@@ -60,6 +58,13 @@ SpaceEstimate::SpaceEstimate(const Layout& layout, SegmentTable& table, std::uin
   }
 }
 
+// Each port claims one segment at a time. A small pool can also fill while a writer is preempted.
+bool SpaceEstimate::can_race_into_reserve() const {
+  const double margin_count = get_spare_count() - 2 * reserved_count_;
+  return is_complete() || margin_count <= 0 ||
+         scale_count(margin_count) <= layout_.geometry.port_count;
+}
+
 // The rate of cleaning is proportional to the spare segments, each of which is retired for a grace
 // period, and its yield to the garbage. Their product is greatest when the two are equal.
 bool SpaceEstimate::are_cleaners_starved() const {
@@ -67,12 +72,11 @@ bool SpaceEstimate::are_cleaners_starved() const {
          get_spare_count() < value_garbage_count_;
 }
 
-// The gain must exceed the fillers that the cleaning itself writes, or it would never end.
+// The gain must exceed the fillers that the cleaning itself writes, or it would never end. It
+// writes one in each destination: usually a tail and a free segment.
 bool SpaceEstimate::is_worth_cleaning(const SegmentState& state) const {
-  const std::uint64_t batch_count = state.get_live_bytes() / SegmentCleaner::kBatchBytes + 2;
   return holds_values(state) && state.is_closed() &&
-         (state.may_be_empty() ||
-          state.garbage_bytes + state.uncertain_bytes >= batch_count * kSealBytes);
+         (state.may_be_empty() || state.garbage_bytes + state.uncertain_bytes >= 2 * kSealBytes);
 }
 
 bool SpaceEstimate::can_compact() const {
@@ -129,7 +133,7 @@ bool SpaceEstimate::is_fragmented(std::uint64_t block_bytes) const {
 SpaceEstimate::Victim SpaceEstimate::choose_victim(
     Incarnation requester, SpaceDemand demand, const PageUsage& usage,
     const std::function<bool(const SegmentState&)>& is_claimed,
-    std::uint64_t destination_bytes) const {
+    std::optional<std::uint64_t> destination_bytes) const {
   // What other cleaners are about to free.
   double evicted_count = 0;
   double compacted_count = 0;
@@ -154,7 +158,8 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
   const bool has_destination =
       sparsest != nullptr &&
       (free_count_ > 0 ||
-       sparsest->get_live_bytes() <= std::max(destination_bytes, max_value_tail_bytes_));
+       (destination_bytes &&
+        sparsest->get_live_bytes() <= std::max(*destination_bytes, max_value_tail_bytes_)));
   const double share = has_destination ? get_garbage_share(*sparsest) : 0;
   // Values cannot be served from elsewhere. If they use the free segments up faster than grace
   // periods end, as beside a slow node, more segments must be on their way.

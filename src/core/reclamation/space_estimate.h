@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "core/heap/segment_table.h"
+#include "core/layout/cleaning_reserve.h"
 #include "core/reclamation/page_usage.h"
 
 namespace rackpool {
@@ -43,11 +44,6 @@ class SpaceEstimate {
   [[nodiscard]] bool permits_value_segments(double count) const {
     return get_spare_count() >= reserved_count_ + count;
   }
-  // Whether cleaners have taken the whole reserve. If one of them is interrupted, only the tail of
-  // its destination has room for the rest of its victim, so values must leave the tails alone.
-  [[nodiscard]] bool is_reserve_exhausted() const {
-    return reserved_count_ > 0 && get_spare_count() == 0;
-  }
   // An import may take half of the reserve, because its values can pack worse than they did in the
   // pool that they were exported from.
   [[nodiscard]] bool permits_imported_segments(double count) const {
@@ -59,9 +55,8 @@ class SpaceEstimate {
     const double count = new_pin_count * sample_.size() / layout_.geometry.segment_count;
     return get_spare_count() - count >= std::max(pinned_count_ + count, reserved_count_);
   }
-  [[nodiscard]] bool is_near_value_limit() const {
-    return get_spare_count() <= sample_.size() / 2.0;
-  }
+  // Whether writers that rely on this estimate at the same time could together take the reserve.
+  [[nodiscard]] bool can_race_into_reserve() const;
   // Whether cleaners need the free segments more than writers do.
   [[nodiscard]] bool are_cleaners_starved() const;
   // Whether cleaning, perhaps after an audit, could make any room for values.
@@ -85,11 +80,12 @@ class SpaceEstimate {
   [[nodiscard]] bool is_fragmented(std::uint64_t block_bytes) const;
 
   // `is_claimed` says whether another cleaner is at work on a segment. `destination_bytes` is the
-  // room that this cleaner has for copies.
+  // room that this cleaner has for copies, or nullopt if a victim needs a free segment whatever its
+  // garbage count says.
   [[nodiscard]] Victim choose_victim(Incarnation requester, SpaceDemand demand,
                                      const PageUsage& usage,
                                      const std::function<bool(const SegmentState&)>& is_claimed,
-                                     std::uint64_t destination_bytes) const;
+                                     std::optional<std::uint64_t> destination_bytes) const;
 
  private:
   [[nodiscard]] double get_spare_count() const {

@@ -38,6 +38,7 @@ IndexAudit::IndexAudit(Port& port, const Layout& layout, SegmentTable& table,
   table.visit_all([&](const SegmentState& state) {
     Tally& tally = tallies_[to_integer(state.id)];
     tally.kind = state.get_kind();
+    tally.may_gain_links = state.permission.is_writable && has_label(state.permission, kCopyLabel);
     if (RACKPOOL_MUTANT(skip_open_segments_in_audit) && state.permission.is_writable) return;
     // Fillers that the owner has not reported yet would count twice, and could evict its pages.
     if (state.permission.is_writable && tally.kind == ObjectKind::page) return;
@@ -156,18 +157,29 @@ IndexAudit::Correction IndexAudit::compute_correction(const SegmentState& state)
       tally.has_unsealed_blocks ? layout_.geometry.get_segment_bytes() - tally.sealed_bytes : 0;
   const std::uint64_t max_bytes =
       subtract_saturating(unlinked_bytes, tally.garbage_bytes) + tail_bytes;
-  if (tally.is_unscanned || state.get_summary().generation == tally.generation)
-    return {subtract_saturating(unlinked_bytes, state.garbage_bytes), max_bytes};
+  if (tally.is_unscanned || state.get_summary().generation == tally.generation) {
+    return {tally.may_gain_links ? 0 : subtract_saturating(unlinked_bytes, state.garbage_bytes),
+            max_bytes};
+  }
   // A stray store changes the generation too, so only a count that has fallen proves a reuse.
   return {0, state.garbage_bytes < tally.garbage_bytes ? 0 : max_bytes};
 }
 
-std::vector<SegmentId> IndexAudit::finish_audit() {
+IndexAudit::Findings IndexAudit::finish_audit() {
   for (Segment& segment : unscanned_) {
     Permission permission = segment.permission;
     permission.label = get_label(tallies_[to_integer(segment.id)].kind, kUnscannedLabel);
     if (permission != segment.permission) table_.change_permission(segment, permission);
   }
+  std::vector<BoundDestination> bound_destinations;
+  std::erase_if(unscanned_, [&](const Segment& segment) {
+    if (segment.get_kind() != ObjectKind::value || RACKPOOL_MUTANT(skip_cleaning_resumption) ||
+        tallies_[to_integer(segment.id)].linked_bytes == 0)
+      return false;
+    const std::optional<SegmentId> victim = table_.load_victim(segment.id);
+    if (victim) bound_destinations.push_back({segment, *victim});
+    return victim.has_value();
+  });
   table_.close_segments(unscanned_);
   for (const Segment& segment : awaited_)
     tallies_[to_integer(segment.id)].has_unsealed_blocks = true;
@@ -187,7 +199,7 @@ std::vector<SegmentId> IndexAudit::finish_audit() {
   });
   std::ranges::copy(table_.add_garbage(garbage), std::back_inserter(due));
   std::ranges::copy(table_.add_uncertain_bytes(std::move(uncertain)), std::back_inserter(due));
-  return due;
+  return {std::move(due), std::move(bound_destinations)};
 }
 
 }  // namespace rackpool

@@ -15,6 +15,11 @@ namespace rackpool {
 // every segment whose bytes it reads.
 class IndexAudit {
  public:
+  struct Findings {
+    std::vector<SegmentId> due;
+    std::vector<BoundDestination> bound_destinations;
+  };
+
   IndexAudit(Port& port, const Layout& layout, SegmentTable& table, SectionTable& sections,
              const DamageReporter& damage);
 
@@ -24,8 +29,9 @@ class IndexAudit {
   [[nodiscard]] bool poll_open_segments();
   // Scans the next part of the index, and returns whether that was the last.
   [[nodiscard]] bool scan_next_part();
-  // Closes the unscanned segments and corrects the counts. Returns the segments that are due.
-  [[nodiscard]] std::vector<SegmentId> finish_audit();
+  // Closes the unscanned segments, except for bound destinations that have linked copies, and
+  // corrects the counts.
+  [[nodiscard]] Findings finish_audit();
 
  private:
   // The first three are from the start of the audit.
@@ -39,6 +45,8 @@ class IndexAudit {
     bool is_unscanned = false;
     // Whether blocks past `sealed_bytes` may have been unlinked before the audit began.
     bool has_unsealed_blocks = false;
+    // Whether a cleaner may link blocks of the sealed prefix after the scan has passed their slots.
+    bool may_gain_links = false;
   };
 
   // A segment's unreported garbage is at least `min_bytes` and at most `max_bytes`.

@@ -1,5 +1,7 @@
 #include "simulator/rack/configuration.h"
 
+#include "core/layout/cleaning_reserve.h"
+
 namespace rackpool::simulation {
 namespace {
 
@@ -19,7 +21,8 @@ void draw_pool(Random& random, Configuration& configuration) {
   pool.segment_bytes = random.draw_from({4096, 4096, 8192, 16384});
   const std::uint64_t segments_per_node = random.draw_from({1, 2, 2, 4});
   pool.pool_bytes =
-      pool.segment_bytes * (pool.node_count * segments_per_node + random.draw_between(1, 4));
+      pool.segment_bytes *
+      std::max(pool.node_count * segments_per_node + random.draw_between(1, 4), kMinSegmentCount);
   pool.index_capacity = random.draw_from({8, 8, 16, 64});
   pool.lock_capacity = random.draw_from({8, 16});
   pool.tenant_quota_percent = random.draw_from({100, 100, 93, 50});

@@ -1,6 +1,7 @@
 #include "simulator/rack/healthy_phase.h"
 
 #include "core/index/slot.h"
+#include "core/layout/cleaning_reserve.h"
 #include "core/page_cache/page_pins.h"
 #include "simulator/rack/client.h"
 
@@ -23,6 +24,7 @@ class HealthyPhase {
     wait_for_segments("sealing", "is idle but writable",
                       [](const Permission& permission) { return !permission.is_writable; });
     world_.check_consistency();
+    run_client(draw_node(), [&](Client& client) { put_into_garbage(client); });
 
     run_client(draw_node(), [&](Client& client) { erase_everything(client); });
     wait_for_empty_pool();
@@ -253,7 +255,7 @@ class HealthyPhase {
 
   // Values may take every segment but the share that is reserved for pages.
   [[nodiscard]] std::uint64_t count_value_segments() const {
-    return geometry_.segment_count - std::max<std::uint64_t>(2, geometry_.segment_count / 40);
+    return geometry_.segment_count - count_reserved_segments(geometry_.segment_count);
   }
 
   // Each draft has the size of a segment and a tenant of its own, so that no quota applies.
@@ -285,6 +287,24 @@ class HealthyPhase {
       }
     }
     return std::nullopt;
+  }
+
+  // No history of faults may leave a pool that refuses a put although it has a segment's worth of
+  // garbage. Cleaning leaves up to two fillers in each segment.
+  void put_into_garbage(Client& client) {
+    std::uint64_t used_bytes = count_value_segments() * 2 * kSealBytes;
+    const BucketArray& index = world_.layout.index;
+    for (PoolOffset offset = index.offset; offset < index.get_end_offset();
+         offset = offset + kWordBytes) {
+      const Slot slot(load_word(offset));
+      if (slot.is_committed() && slot.get_kind() == ObjectKind::value)
+        used_bytes += slot.get_block_bytes();
+    }
+    const std::optional<std::string> name = find_insertable_name("garbage");
+    if (!name || used_bytes > (count_value_segments() - 1) * geometry_.get_segment_bytes()) return;
+    RACKPOOL_COUNT_CASE("liveness.put_into_garbage");
+    require_condition(client.put_value(world_.values.add_key("garbage", *name), 16),
+                      "put a value into a pool with a segment of garbage");
   }
 
   // Saves one value in each segment that values may take, each for a tenant of its own.

@@ -348,8 +348,9 @@ TEST(Cleaning, AbandonedAttemptCountsMovedValuesAlthoughItsSampleIsFromAnEarlier
         return member.segments.load_state(scenario.list_used_segments().back().id);
       };
       SegmentState victim = fill_segment({0, 1});
+      DestinationClaims claims;
       SegmentCleaner cleaner(member.port, member.layout, member.runtime, member.segments,
-                             member.membership.get_sections(), member.damage);
+                             member.membership.get_sections(), member.damage, claims);
       // The destination then has room for one more value, and no other segment is free.
       const auto retired = cleaner.clean_segment(fill_segment({2}), [] { return true; }).retired;
       std::vector<SegmentState> sample = member.segments.load_sample(0);
@@ -362,6 +363,33 @@ TEST(Cleaning, AbandonedAttemptCountsMovedValuesAlthoughItsSampleIsFromAnEarlier
       scenario.require_condition(member.segments.load_state(victim.id).garbage_bytes ==
                                      victim.garbage_bytes + outcome.removed_bytes,
                                  "the moved value does not count as garbage");
+    });
+  });
+}
+
+TEST(Cleaning, EvictsPagesIfTheSparsestVictimFindsNoDestination) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      // Two values fill a segment.
+      const KeyIndex key_count = kSegmentCount / 2;
+      for (KeyIndex key = 0; key < key_count; ++key) client.put_value(key, kLargeValueBytes / 2);
+      scenario.sleep_for(500ms);
+      const SegmentId victim = scenario.list_used_segments().at(0).id;
+      std::vector<SegmentState> sample = member.segments.load_sample(0);
+      while (auto segment = member.segments.open_segment(sample, kPageLabel, 64, true)) {
+        const PoolOffset offset = member.layout.get_segment_offset(segment->id);
+        const FillerLine line = make_filler_line(offset, kSegmentBytes);
+        member.port.store_and_flush({{LineWrite{offset, std::as_bytes(std::span(line))}}});
+        member.port.barrier();
+        Permission sealed = segment->permission;
+        sealed.sealed_bytes = kSegmentBytes;
+        member.segments.change_permission(*segment, sealed);
+        member.segments.close_segments({&*segment, 1});
+      }
+      // The count now claims that the victim is empty.
+      std::ignore = member.segments.add_garbage({{Garbage{victim, kSegmentBytes, 0}}});
+      scenario.require_condition(client.put_value(key_count, kLargeValueBytes),
+                                 "the value was refused although pages could be evicted");
     });
   });
 }
