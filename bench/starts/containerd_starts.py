@@ -25,7 +25,8 @@ def measure_containerd_starts(harness: Harness) -> None:
     image, directory, rows = harness.images[0], harness.state_directory, []
     sandbox = harness.registry.link_image(load_sandbox_image().contents.layout, "pause", "1")
     config = directory / "rackpool.toml"
-    config.write_text(f'snapshotter.containerd_socket = "{directory}/c{{node}}/containerd.sock"\n')
+    config.write_text(f'snapshotter.containerd_socket = "{directory}/c{{node}}/containerd.sock"\n'
+                      f'[registry.hosts."{harness.registry.host}"]\n')
     with (harness.start_rack([image], f"--config={config}") as rack,
           closing(Containerd(directory / "overlayfs", sandbox)) as local):
         reference, local_pod = rack.get_reference(image), local.run_pod()

@@ -110,7 +110,8 @@ def start_containerd_node(harness: Harness, name: str, is_crowded: bool,
         rack, socket_path = None, None
         if uses_pool:
             config = directory.with_suffix(".toml")
-            config.write_text(f'snapshotter.containerd_socket = "{directory}/containerd.sock"\n')
+            config.write_text(f'snapshotter.containerd_socket = "{directory}/containerd.sock"\n'
+                              f'[registry.hosts."{harness.registry.host}"]\n')
             rack = stack.enter_context(start_rack(harness, name, f"--config={config}"))
             socket_path = f"{rack.directory}/nodes/1/snapshotter.sock"
         containerd = stack.enter_context(

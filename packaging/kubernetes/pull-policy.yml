@@ -1,5 +1,6 @@
 # AlwaysPullImages ignores ephemeral containers, which `kubectl debug` adds. Without a pull, such a
-# container can run any image that another tenant has on its node.
+# container is refused a private image that only other namespaces have pulled on its node, and a
+# revoked pull secret has no effect on it.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
 metadata: {name: rackpool-pull-policy}

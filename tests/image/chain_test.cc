@@ -116,7 +116,10 @@ TEST_F(ChainTest, RefetchUsesTheTenantsCurrentCredentials) {
   const auto old_keychain = registry_.set_password("app", "old");
   const Chain chain = mount_image(0, reference_, "a", old_keychain).value();
   const auto new_keychain = registry_.set_password("app", "new");
-  ASSERT_THAT(mount_image(0, reference_, "b", new_keychain), IsOk());
+  // A tenant that no longer holds the layer is no source.
+  ASSERT_THAT(get_store().pull({"b", reference_, new_keychain}), IsOk());
+  ASSERT_THAT(get_store().remove_image("b", reference_), IsOk());
+  ASSERT_TRUE(wait_until([&] { return !get_store().has_chain("b", chain.get_chain_id()); }));
   evict_all_pages();
   EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::access_denied, ""));
   ASSERT_THAT(mount_image(0, registry_.push_image("app", {}), "a", new_keychain), IsOk());

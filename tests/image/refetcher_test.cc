@@ -72,10 +72,18 @@ TEST_F(RefetcherTest, TriesEveryRepositoryFromWhichTheTenantHasTheLayer) {
   TestRegistry other_registry;
   const auto copy = other_registry.push_image("copy", {make_layer("bottom", 1), recompressed});
   registry_.delete_repository("production");
-  ASSERT_THAT(get_store().pull({"b", copy}), IsOk());
   evict_all_pages();
   EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::not_found));
   ASSERT_THAT(get_store().pull({"a", copy}), IsOk());
+  evict_all_pages();
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
+}
+
+TEST_F(RefetcherTest, TriesTheRepositoryOfAnotherTenantThatHoldsTheLayer) {
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  registry_.delete_repository("production");
+  ASSERT_THAT(get_store().pull({"b", registry_.push_image("copy", {layer_})}), IsOk());
   evict_all_pages();
   EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
@@ -228,8 +236,7 @@ TEST_F(RefetcherTest, StalledLayerOfManyTenantsGetsBoundedFetchesAndBlocksNoOthe
   evict_all_pages();
   stall_repository("production");
   std::vector<std::byte> image(chain.get_tree().layers[0].get_image_bytes());
-  EXPECT_THAT(chain.read({.output = image}, Clock::now(), [&] { return tenants; }),
-              FailsWith(ErrorCode::io_error));
+  EXPECT_THAT(chain.read({.output = image}), FailsWith(ErrorCode::io_error));
   const std::filesystem::directory_iterator threads("/proc/self/task");
   EXPECT_LT(std::distance(begin(threads), end(threads)), tenants.size() / 2);
   EXPECT_THAT(verify_refetched_files(healthy_chain, healthy_layer), IsOk());

@@ -32,11 +32,11 @@ class KubernetesCluster(Cluster):
         # The root of a user namespace must be able to reach its container's root.
         self.directory.chmod(0o711)
 
-    def start_cluster(self, version, **rack_options):
+    def start_cluster(self, version, always_pulls=True, **rack_options):
         self.start_rack(metrics_listen=HEALTH_ADDRESS, **rack_options)
         install_cni_plugin(self.directory / "c0" / "cni")
         self.containerd = self.start_containerd(0, version=version)
-        self.kubernetes.start_control_plane()
+        self.kubernetes.start_control_plane(always_pulls)
         self.start_kubelet()
         self.kubernetes.start_taint_agent(f"http://{HEALTH_ADDRESS}/healthz")
         return self.kubernetes
@@ -48,6 +48,15 @@ class KubernetesCluster(Cluster):
     def is_tainted(self):
         taints = self.kubernetes.get_field("node", NODE_NAME, ".spec.taints")
         return "rackpool/unavailable" in taints
+
+    def create_alices_namespace(self, namespace):
+        """Returns the part of a pod's specification that names Alice's pull secret."""
+        self.kubernetes.run_kubectl("create", "namespace", namespace)
+        self.kubernetes.run_kubectl(
+            "create", "secret", "docker-registry", "alice", f"--namespace={namespace}",
+            f"--docker-server={self.registry.host}", "--docker-username=alice",
+            f"--docker-password={USERS['alice']}")
+        return {"imagePullSecrets": [{"name": "alice"}]}
 
     def run_pod(self, reference, command=HASH_DATA, namespace="default", **spec):
         pod = self.kubernetes.create_pod(reference, command, namespace, **spec)
@@ -68,12 +77,8 @@ def test_pods_get_only_images_of_their_own_tenant(cluster, version):
     kubernetes, registry = cluster.start_cluster(version), cluster.registry
     image, expected = build_data_image(1)
     reference = registry.push_image("private", image)
-    kubernetes.run_kubectl("create", "namespace", "team-a")
-    kubernetes.run_kubectl("create", "secret", "docker-registry", "alice", "--namespace=team-a",
-                           f"--docker-server={registry.host}", "--docker-username=alice",
-                           f"--docker-password={USERS['alice']}")
-    assert cluster.run_pod(reference, namespace="team-a",
-                           imagePullSecrets=[{"name": "alice"}]) == expected
+    secrets = cluster.create_alices_namespace("team-a")
+    assert cluster.run_pod(reference, namespace="team-a", **secrets) == expected
     assert cluster.count_layer_bytes(image, "containerd") == 0
     summary = kubernetes.run_kubectl("get", f"--raw=/api/v1/nodes/{NODE_NAME}/proxy/stats/summary")
     assert json.loads(summary.stdout)["node"]["runtime"]["imageFs"]["capacityBytes"] > 0
@@ -84,6 +89,59 @@ def test_pods_get_only_images_of_their_own_tenant(cluster, version):
         pod = kubernetes.create_pod(other, HASH_DATA)
         wait_until(lambda: "ImagePull" in kubernetes.get_field(
             "pod", pod, ".status.containerStatuses[0].state.waiting.reason"), 60, 0.2)
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_pod_without_a_pull_gets_no_image_of_another_tenant(cluster, version):
+    kubernetes, registry = cluster.start_cluster(version, always_pulls=False), cluster.registry
+    (private_image, private_output), (public_image, public_output) = map(build_data_image, (1, 2))
+    private_reference = registry.push_image("private:v1", private_image)
+    public_reference = registry.push_image("app:v1", public_image)
+    secrets = cluster.create_alices_namespace("team-a")
+    assert cluster.run_pod(private_reference, namespace="team-a", **secrets) == private_output
+    assert cluster.run_pod(public_reference, namespace="team-a") == public_output
+    kubernetes.run_kubectl("create", "namespace", "team-b")
+    pull_count = cluster.rack.get_metrics()["rackpool_snapshotter_proxied_pulls_total"]
+
+    def wait_for_refusal(pod, statuses="containerStatuses"):
+        wait_until(lambda: "team-b is not authorised" in kubernetes.get_field(
+            "pod", pod, f".status.{statuses}[0].state", "team-b"), 60, 0.2)
+
+    wait_for_refusal(kubernetes.create_pod(private_reference, HASH_DATA, "team-b"))
+    assert cluster.run_pod(public_reference, namespace="team-b") == public_output
+    pod = kubernetes.create_pod(public_reference, SLEEP, "team-b")
+    kubernetes.wait_for_phase(pod, ["Running"], "team-b")
+    kubernetes.run_kubectl("debug", pod, "--namespace=team-b", f"--image={private_reference}", "--",
+                           *HASH_DATA)
+    wait_for_refusal(pod, "ephemeralContainerStatuses")
+    if version == "2":
+        spec = {"volumes": [{"name": "volume", "image": {"reference": private_reference}}],
+                "containers": [{"name": "main", "image": public_reference,
+                                "command": ["sha256sum", "/volume/data"],
+                                "volumeMounts": [{"name": "volume", "mountPath": "/volume"}]}]}
+        wait_for_refusal(kubernetes.create_pod(None, None, "team-b", **spec))
+        assert cluster.run_pod(None, None, "team-a", **spec)[:64] == private_output[:64]
+    assert cluster.run_pod(private_reference, namespace="team-a") == private_output
+    assert cluster.rack.get_metrics()["rackpool_snapshotter_proxied_pulls_total"] == pull_count
+
+
+def test_shared_private_image_and_revocation_need_a_pull(cluster):
+    kubernetes = cluster.start_cluster("2", always_pulls=False)
+    image, expected = build_data_image(1)
+    reference = cluster.registry.push_image("private:v1", image)
+    secrets = cluster.create_alices_namespace("team-a")
+    cluster.create_alices_namespace("team-b")
+    pulling = {"containers": [{"name": "main", "image": reference, "command": HASH_DATA,
+                               "imagePullPolicy": "Always"}], **secrets}
+    assert cluster.run_pod(reference, namespace="team-a", **secrets) == expected
+    assert cluster.run_pod(reference, namespace="team-b", **secrets) != expected
+    assert cluster.run_pod(reference, namespace="team-b", **pulling) == expected
+
+    cluster.permissions["alice"].clear()
+    assert cluster.run_pod(reference, namespace="team-b", **secrets) == expected
+    pod = kubernetes.create_pod(reference, HASH_DATA, "team-b", **pulling)
+    wait_until(lambda: "ImagePull" in kubernetes.get_field(
+        "pod", pod, ".status.containerStatuses[0].state.waiting.reason", "team-b"), 60, 0.2)
 
 
 def test_debug_container_gets_no_image_of_another_tenant(cluster):

@@ -15,6 +15,7 @@ from containerd_fixtures import (  # noqa: F401
     get_fallback_count, hash_data, is_snapshotter_reachable, start_cluster)
 from image_builder import (Entry, build_image, build_index, build_layer, make_directory,
                            make_opaque_marker, make_whiteout, replace_config)
+from node_records import query_database
 from rack_driver import EXIT_OTHER, list_processes, needs_root, wait_until
 from registry_fixtures import Registry, encode_auth
 
@@ -120,23 +121,23 @@ def test_proxy_learns_credentials_and_tenant(cluster):
 
     second.pull_image(reference, True, "team-c", auth=alice_auth)
     assert cluster.count_layer_bytes(image) == image.layer_bytes
-    assert hash_data(second, reference) == expected
+    assert hash_data(second, reference, "team-c") == expected
     assert b"team-c" in rack.run_command("images", "--json", node=1, tenant="team-c").stdout
     secrets = [USERS["alice"].encode(), alice_auth.encode()]
     for path in [rack.directory / "pool", *rack.directory.glob("nodes/*/process.log"),
-                 *rack.directory.glob("nodes/*/snapshots/records/*")]:
+                 *rack.directory.glob("nodes/*/snapshots/records.db*")]:
         assert not any(secret in path.read_bytes() for secret in secrets), path
 
 
-def test_container_refetches_with_credentials_of_latest_tenant(cluster):
+def test_container_refetches_with_credentials_of_its_tenant(cluster):
     rack = cluster.start_rack(nodes=1, pool_size="32MiB")
     image, expected = build_data_image(12, 12_000_000)
     containerd = cluster.start_containerd(0)
-    pod, container_ids = containerd.run_pod(), {}
+    container_ids = {}
     for user, repository in [("alice", "private"), ("bob", "bob")]:
         reference = cluster.registry.push_image(repository, image)
         containerd.pull_image(reference, True, user, username=user, password=USERS[user])
-        container_ids[user] = containerd.start_container(pod, reference, SLEEP)
+        container_ids[user] = containerd.start_container(containerd.run_pod(user), reference, SLEEP)
 
     def drop_cached_data():
         [path] = Path("/layers").glob("*/data")
@@ -172,7 +173,7 @@ def test_pull_waits_for_rejoin_of_fenced_node(cluster):
 
 def test_private_image_without_proxy_needs_auth_file_or_falls_back(cluster):
     auth_file = cluster.registry.write_auth_file("bob")
-    rack = cluster.start_rack(f'auth_file = "{auth_file}"')
+    rack = cluster.start_rack(f'auth_file = "{auth_file}"\ntenant_from_namespace = false')
     containerd = cluster.start_containerd(0)
     for seed, (user, repository) in enumerate([("bob", "bob"), ("alice", "private")]):
         image, expected = build_data_image(seed)
@@ -371,9 +372,13 @@ def test_removal_keeps_shared_layers_and_finally_frees_everything(cluster):
     base = cluster.registry.push_image("other:base", build_image([BASE_LAYER]))
     for reference in (first, second, base):
         containerd.pull_image(reference, True)
-    records = rack.directory / "nodes/0/snapshots/records"
+
+    def count_snapshots():
+        return len(query_database(rack.directory / "nodes/0/snapshots/records.db",
+                                  "SELECT name FROM snapshots"))
+
     containerd.remove_image(first)
-    wait_until(lambda: len(list(records.iterdir())) == 2)
+    wait_until(lambda: count_snapshots() == 2)
     rack.expect_error(EXIT_OTHER, "containerd uses", "remove", second)
     assert hash_data(containerd, second) == expected
     assert containerd.run_container(containerd.run_pod(), base, ["ls", "/bin/sh"]) == "/bin/sh\n"
@@ -381,5 +386,6 @@ def test_removal_keeps_shared_layers_and_finally_frees_everything(cluster):
     containerd.remove_pods()
     for reference in (second, base, cluster.sandbox_image):
         containerd.remove_image(reference)
-    wait_until(lambda: not list(records.parent.glob("*/*")))
+    wait_until(lambda: count_snapshots() == 0
+               and not list(rack.directory.glob("nodes/0/snapshots/data/*")))
     wait_until(lambda: cluster.registry.host.encode() not in rack.run_command("images").stdout)

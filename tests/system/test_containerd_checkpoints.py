@@ -48,8 +48,6 @@ def test_proxy_refuses_a_checkpoint_that_only_containerd_selects(cluster):
                                             containerd.pull_image, reference, True, "team")
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True,
-                   reason="The proxy identifies containerd's manifest by its configuration.")
 def test_proxy_refuses_a_checkpoint_with_a_shared_configuration(cluster):
     cluster.start_rack(nodes=1)
     containerd = cluster.start_containerd(0, version="1.7")
@@ -59,3 +57,12 @@ def test_proxy_refuses_a_checkpoint_with_a_shared_configuration(cluster):
     reference = cluster.registry.push_image("app", build_index([checkpoint, image]))
     with pytest.raises(grpc.RpcError, match="checkpoint"):
         containerd.pull_image(reference, True, "team")
+
+
+def test_checkpoint_that_bypassed_the_proxy_is_not_restored(cluster):
+    cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="2")
+    checkpoint = add_members(build_image([BASE_LAYER]), annotations={ANNOTATION: "app"})
+    image_id = containerd.pull_image(cluster.registry.push_image("app", checkpoint))
+    assert "restores no container checkpoint" in expect_rpc_error(
+        None, containerd.create_container, containerd.run_pod("team"), image_id, ["true"])

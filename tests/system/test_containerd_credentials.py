@@ -1,28 +1,22 @@
-"""A container refetches its layers with the credentials of its own tenant."""
+"""A refetch asks the container's own tenant first, and then every other holder of the layer."""
 
 import hashlib
 import random
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 
 from containerd_driver import VERSIONS
 from containerd_fixtures import (  # noqa: F401
-    BASE_LAYER, SLEEP, USERS, build_data_image, fill_pool, get_fallback_count,
+    BASE_LAYER, SLEEP, USERS, build_data_image, fill_pool, get_fallback_count, pull_as,
     restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, build_index, build_layer
+from node_records import list_leases
 from rack_driver import needs_root, wait_until
 from registry_fixtures import Registry
-from registry_fixtures import encode_auth
 from slow_proxy import SlowProxy
 
 pytestmark = needs_root
-
-
-def pull_as(containerd, user, reference, namespace=None):
-    return containerd.pull_image(reference, True, namespace or f"team-{user}", username=user,
-                                 password=USERS[user])
 
 
 def list_refetched_repositories(cluster, containerd, pod, reference, expected):
@@ -59,26 +53,28 @@ def test_pod_does_not_take_over_an_image_that_starts_without_pulls(cluster, node
     assert "app" in list_refetched_repositories(cluster, containerd, pod, node_reference, expected)
 
 
-@pytest.mark.parametrize("earlier_start_count, repository", [(0, "private"), (1, "app")])
-def test_only_the_start_after_a_pull_uses_that_tenant(cluster, node, earlier_start_count,
-                                                      repository):
-    containerd, pod = node
+@pytest.mark.parametrize("namespace, repository", [("team-alice", "private"), ("default", "app")])
+def test_late_container_uses_the_tenant_of_its_namespace(cluster, node, namespace, repository):
+    containerd = node[0]
     image, expected = build_data_image(1, 12_000_000)
     containerd.pull_image(cluster.registry.push_image("app", image))
     image_id = pull_as(containerd, "alice", cluster.registry.push_image("private", image))
-    for _ in range(earlier_start_count):
-        containerd.create_container(pod, image_id, SLEEP)
+    pull_as(containerd, "bob", cluster.registry.push_image("bob", image))
+    restart_node_and_reconnect(cluster.rack, containerd)
+    pod = containerd.run_pod(namespace)
     assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {repository}
 
 
 @pytest.mark.deadline
-def test_cancelled_load_uses_no_other_tenants_credentials(cluster, node, tmp_path):
-    containerd = node[0]
+def test_cancelled_load_uses_no_other_tenants_credentials(cluster, tmp_path):
     base_image, expected = build_data_image(1, 12_000_000)
-    pull_as(containerd, "alice", cluster.registry.push_image("private", base_image))
     image = build_image([*base_image.layers, {"public": random.Random(2).randbytes(2_000_000)}])
     with Registry(tmp_path / "public") as registry, SlowProxy(registry.port, 50_000) as proxy, \
             ThreadPoolExecutor() as executor:
+        cluster.start_rack(f'[registry.hosts."{proxy.host}"]', nodes=1, pool_size="32MiB")
+        containerd = cluster.start_containerd(0)
+        containerd.run_pod()
+        pull_as(containerd, "alice", cluster.registry.push_image("private", base_image))
         registry.push_image("app", image)
         pull = executor.submit(containerd.pull_image, f"{proxy.host}/app:latest")
         wait_until(lambda: proxy.list_request_times(image.layers[-1].digest))
@@ -91,28 +87,21 @@ def test_cancelled_load_uses_no_other_tenants_credentials(cluster, node, tmp_pat
         assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == set()
 
 
-def test_start_waits_for_the_background_pull_and_blocks_no_other_pod(cluster, node, tmp_path):
-    containerd, pod = node
-    base_image, expected = build_data_image(1, 12_000_000)
-    alice_id = pull_as(containerd, "alice", cluster.registry.push_image("private", base_image))
-    image = build_image([*base_image.layers, {"first": b""}, {"second": b""}])
-
-    def collect_garbage():
+def test_start_that_waits_for_its_authorisation_blocks_no_other_pod(cluster, tmp_path):
+    with Registry(tmp_path / "public") as registry, SlowProxy(registry.port, 50_000) as proxy, \
+            ThreadPoolExecutor() as executor:
+        cluster.start_rack(f'[registry.hosts."{proxy.host}"]', nodes=1, pool_size="32MiB")
+        containerd = cluster.start_containerd(0)
+        pod, (image, expected) = containerd.run_pod("team-bob"), build_data_image(1, 12_000_000)
+        alice_id = pull_as(containerd, "alice", cluster.registry.push_image("private", image))
+        registry.push_image("app", build_image(image.layers, {"Cmd": SLEEP}))
+        image_id = containerd.pull_image(f"{proxy.host}/app:latest")
+        start = executor.submit(containerd.start_container, pod, image_id, SLEEP)
+        wait_until(lambda: proxy.list_request_times(image.layers[0].digest))
         containerd.runtime.call_method("RemoveContainer", "Id",
                                        id=containerd.create_container(pod, alice_id, SLEEP))
         containerd.run_ctr("leases", "create", "--id", "unused")
         containerd.run_ctr("leases", "delete", "--sync", "unused")
-
-    with Registry(tmp_path / "public") as registry, SlowProxy(registry.port, 50_000) as proxy, \
-            ThreadPoolExecutor() as executor:
-        registry.push_image("app", image)
-        pull = executor.submit(containerd.pull_image, f"{proxy.host}/app:latest")
-        wait_until(lambda: proxy.list_request_times(base_image.layers[-1].digest))
-        collect_garbage()
-        start = executor.submit(containerd.start_container, pod, pull.result(), SLEEP)
-        with pytest.raises(TimeoutError):
-            start.result(timeout=1)
-        collect_garbage()
         containerd.start_container(containerd.run_pod("team-alice"), alice_id, SLEEP)
         assert not start.done()
         proxy.bytes_per_second = 1e9
@@ -123,14 +112,21 @@ def test_start_waits_for_the_background_pull_and_blocks_no_other_pod(cluster, no
         assert "app" in list_blob_repositories(registry)
 
 
-@pytest.mark.xfail(reason="containerd reports no pull that finds its snapshots present",
-                   raises=AssertionError, strict=True)
-def test_pull_that_bypasses_the_proxy_takes_over_a_tenants_snapshot(cluster, node):
+def test_pull_that_bypasses_the_proxy_and_finds_its_snapshots_uses_its_repository(cluster, node):
     containerd, pod = node
     image, expected = build_data_image(1, 12_000_000)
     pull_as(containerd, "alice", cluster.registry.push_image("private", image))
     image_id = containerd.pull_image(cluster.registry.push_image("app", image))
     assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"app"}
+
+
+def test_sandbox_uses_the_nodes_tenant_although_a_pod_pulled_its_layers_first(cluster):
+    rack = cluster.start_rack(nodes=1, pool_size="32MiB")
+    containerd = cluster.start_containerd(0)
+    pull_as(containerd, "alice", cluster.registry.push_image("private", cluster.sandbox_contents))
+    containerd.pull_image(cluster.sandbox_image)
+    containerd.run_pod("team-bob")
+    assert [lease.tenant for lease in list_leases(rack, "snapshot")] == ["default"]
 
 
 @pytest.mark.parametrize("version", VERSIONS)
@@ -195,12 +191,14 @@ def test_image_volume_keeps_its_tenant_after_another_tenants_pull(cluster):
     container_id = containerd.start_container(pod, image_id, SLEEP, mounts=[
         {"container_path": "/volume", "readonly": True, "image": {"image": volume_id}}])
     fill_pool(rack)
-    registry.reset_counters()
+    cluster.permissions["bob"].clear()
+    # The restart drops the cached tokens, as their expiry would.
+    restart_node_and_reconnect(rack, containerd)
     assert containerd.execute_script(container_id, "sha256sum /volume/data")[:64] == expected[:64]
-    assert "private" in list_blob_repositories(registry)
+    assert {lease.tenant for lease in list_leases(rack, "snapshot")} == {"default", "team-alice"}
 
 
-def test_container_with_a_corrected_tenant_survives_a_restart(cluster, node):
+def test_container_keeps_its_tenant_across_a_restart(cluster, node):
     containerd, (image, expected) = node[0], build_data_image(1, 12_000_000)
     image_id = pull_as(containerd, "alice", cluster.registry.push_image("private", image))
     pull_as(containerd, "bob", cluster.registry.push_image("bob", image))
@@ -213,26 +211,16 @@ def test_container_with_a_corrected_tenant_survives_a_restart(cluster, node):
             if "/blobs/" in request.path} == {"private"}
 
 
-def test_container_uses_its_tenant_after_another_start_has_used_the_override(cluster, node):
-    (containerd, other_pod), (image, expected) = node, build_data_image(1, 12_000_000)
-    containerd.pull_image(cluster.registry.push_image("app", image))
-    image_id = pull_as(containerd, "bob", cluster.registry.push_image("bob", image))
-    containerd.create_container(other_pod, image_id, SLEEP)
-    pod = containerd.run_pod("team-bob")
-    assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}
-
-
 def test_sandbox_keeps_the_nodes_tenant_after_a_pods_pull_of_its_image(cluster, node):
     containerd, rack = node[0], cluster.rack
     pull_as(containerd, "bob", cluster.sandbox_image)
     containerd.run_pod("team-bob")
-    keys = [path.with_name("key").read_bytes()
-            for path in rack.directory.glob("nodes/0/*/trees/*/snapshotter")]
-    assert len(keys) == 1 and b"team-bob" not in keys[0]
+    assert [lease.tenant for lease in list_leases(rack, "snapshot")] == ["default"]
 
 
 def test_pool_layers_under_a_local_layer_use_the_pods_tenant(cluster, node):
-    (containerd, pod), rack = node, cluster.rack
+    containerd, rack = node[0], cluster.rack
+    pod = containerd.run_pod("team-bob")
     data = random.Random(1).randbytes(12_000_000)
     shared_layers = [BASE_LAYER, build_layer({"data": data})]
     alice_reference, bob_reference = (
@@ -250,15 +238,6 @@ def test_pool_layers_under_a_local_layer_use_the_pods_tenant(cluster, node):
     assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}
 
 
-def test_namespace_takes_over_an_image_of_a_pod_of_the_default_namespace(cluster, node):
-    containerd, pod = node
-    image, expected = build_data_image(1, 12_000_000)
-    pull_as(containerd, "alice", cluster.registry.push_image("private", image), "default")
-    image_id = pull_as(containerd, "bob", cluster.registry.push_image("bob", image))
-    restart_node_and_reconnect(cluster.rack, containerd)
-    assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}
-
-
 def test_public_image_is_refetched_after_a_pods_password_is_revoked(cluster, node, monkeypatch):
     containerd, pod = node
     image, expected = build_data_image(1, 12_000_000)
@@ -269,17 +248,6 @@ def test_public_image_is_refetched_after_a_pods_password_is_revoked(cluster, nod
     monkeypatch.setitem(cluster.registry.users, "bob", "rotated")
     restart_node_and_reconnect(cluster.rack, containerd)
     assert list_refetched_repositories(cluster, containerd, pod, reference, expected) == {"app"}
-
-
-@pytest.mark.xfail(reason="a snapshot of a pull without a pod is overridden in memory, for 10 s",
-                   raises=AssertionError, strict=True)
-def test_late_container_of_an_image_pulled_without_a_pod_uses_its_tenant(cluster, node):
-    containerd, pod = node
-    image, expected = build_data_image(1, 12_000_000)
-    containerd.pull_image(cluster.registry.push_image("app", image))
-    image_id = pull_as(containerd, "bob", cluster.registry.push_image("bob", image))
-    restart_node_and_reconnect(cluster.rack, containerd)
-    assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}
 
 
 def test_pod_does_not_replace_the_nodes_credentials_for_a_private_image(cluster, node):
@@ -310,45 +278,6 @@ def test_pod_does_not_replace_the_auth_file_of_a_pull_that_bypassed_the_proxy(cl
     cluster.registry.write_auth_file("alice").replace(auth_file)
     restart_node_and_reconnect(cluster.rack, containerd)
     assert list_refetched_repositories(cluster, containerd, pod, reference, expected) == {"private"}
-
-
-def test_removed_image_with_a_shared_base_layer_leaves_no_pull_secret(cluster):
-    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
-    containerd = cluster.start_containerd(0)
-    image_ids = {
-        user: pull_as(containerd, user, cluster.registry.push_image(
-            repository, build_data_image(user, 1000)[0]))
-        for user, repository in [("alice", "private"), ("bob", "bob")]}
-
-    def is_secret_stored():
-        for path in rack.directory.glob("nodes/0/images/records/*"):
-            with suppress(FileNotFoundError):
-                if encode_auth("alice", USERS["alice"]).encode() in path.read_bytes():
-                    return True
-        return False
-
-    assert is_secret_stored()
-    containerd.remove_image(image_ids["alice"])
-    wait_until(lambda: not is_secret_stored(), timeout_s=4)
-
-
-@pytest.mark.deadline
-@pytest.mark.parametrize("version", VERSIONS)
-def test_removed_image_that_another_image_extends_leaves_no_record(cluster, version):
-    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
-    containerd, registry = cluster.start_containerd(0, version=version), cluster.registry
-    reference = registry.push_image("private", build_image([BASE_LAYER]))
-    image_id = pull_as(containerd, "alice", reference)
-    [record] = rack.directory.glob("nodes/0/images/records/*")
-    extension = registry.push_image("bob", build_data_image(1, 1000)[0])
-    pull_as(containerd, "bob", extension)
-    containerd.remove_image(
-        pull_as(containerd, "bob", registry.push_image("bob:other", build_image([{"file": b""}]))))
-    assert reference in rack.run_command("images", node=0, tenant="team-alice").stdout.decode()
-    containerd.remove_image(image_id)
-    wait_until(lambda: not record.exists(), timeout_s=4)
-    container_id = containerd.start_container(containerd.run_pod(), extension, SLEEP)
-    assert "/data" in containerd.execute_script(container_id, "sha256sum /data")
 
 
 def test_pod_secret_leaves_the_credentials_of_a_mirror(cluster, tmp_path):

@@ -2,6 +2,7 @@
 
 import os
 import socket
+from contextlib import ExitStack
 
 import grpc
 import pytest
@@ -29,13 +30,16 @@ def start_pull(containerd, reference, namespace):
 
 
 def test_pulls_from_silent_registry_delay_no_other_call(cluster):
-    rack = cluster.start_rack('[registry]\nstall_timeout = "1h"', nodes=1)
-    containerd = cluster.start_containerd(0)
-    snapshots = Service(rack.get_node_status(0)["snapshotter_socket"],
-                        "containerd.services.snapshots.v1.Snapshots")
     image, expected = build_data_image(1)
-    with socket.create_server(("127.0.0.1", 0), backlog=4096) as listener, snapshots.channel:
-        silent_reference = f"127.0.0.1:{listener.getsockname()[1]}/app"
+    with socket.create_server(("127.0.0.1", 0), backlog=4096) as listener, ExitStack() as stack:
+        silent_host = f"127.0.0.1:{listener.getsockname()[1]}"
+        rack = cluster.start_rack(
+            f'[registry]\nstall_timeout = "1h"\n[registry.hosts."{silent_host}"]', nodes=1)
+        containerd = cluster.start_containerd(0)
+        snapshots = Service(rack.get_node_status(0)["snapshotter_socket"],
+                            "containerd.services.snapshots.v1.Snapshots")
+        stack.enter_context(snapshots.channel)
+        silent_reference = f"{silent_host}/app"
         labels = {"containerd.io/snapshot.ref": image.digest,
                   "containerd.io/snapshot/cri.image-ref": silent_reference,
                   "containerd.io/snapshot/cri.manifest-digest": image.digest}
@@ -49,7 +53,7 @@ def test_pulls_from_silent_registry_delay_no_other_call(cluster):
 
         reference = cluster.registry.push_image("other", image)
         containerd.pull_image(reference, True, "healthy")
-        assert hash_data(containerd, reference) == expected
+        assert hash_data(containerd, reference, "healthy") == expected
         rack.put_value("key", b"value")
         containerd.remove_pods()
         containerd.remove_image(reference)
@@ -61,9 +65,6 @@ def test_pulls_from_silent_registry_delay_no_other_call(cluster):
 
 @pytest.mark.parametrize("version, uses_proxy", [("1.6", False), ("1.7", True), ("2", False)])
 def test_load_inside_prepare_blocks_no_pod(cluster, tmp_path, version, uses_proxy):
-    cluster.start_rack('[registry]\nstall_timeout = "1h"', nodes=1)
-    containerd = cluster.start_containerd(0, version=version)
-    containerd.run_pod()
     image, expected = build_data_image(1, 4_000_000)
     manifest = image
     if uses_proxy:
@@ -71,6 +72,10 @@ def test_load_inside_prepare_blocks_no_pod(cluster, tmp_path, version, uses_prox
         image.platform["os.features"] = ["feature"]
         manifest = build_index([image, build_image([{"file": b""}])])
     with Registry(tmp_path / "slow") as registry, SlowProxy(registry.port, 50_000) as slow_proxy:
+        cluster.start_rack('[registry]\nstall_timeout = "1h"\n'
+                           f'[registry.hosts."{slow_proxy.host}"]', nodes=1)
+        containerd = cluster.start_containerd(0, version=version)
+        containerd.run_pod()
         registry.push_image("slow", manifest)
         reference = f"{slow_proxy.host}/slow:latest"
         call = start_call(containerd.proxy if uses_proxy else containerd.images, "PullImage",

@@ -11,7 +11,7 @@ import pytest
 
 from containerd_driver import CALL_TIMEOUT_S, VERSIONS
 from containerd_fixtures import (  # noqa: F401
-    BASE_LAYER, USERS, restart_node_and_reconnect, start_cluster)
+    BASE_LAYER, SLEEP, expect_rpc_error, pull_as, restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, compute_digest
 from rack_driver import needs_root, wait_until
 
@@ -23,9 +23,7 @@ def build_named_image(name, uid=1000):
     return build_image([BASE_LAYER, {"name": name.encode()}], {"User": str(uid)})
 
 
-def pull_as(containerd, user, reference):
-    return containerd.pull_image(reference, True, f"team-{user}", username=user,
-                                 password=USERS[user])
+COMMON_IMAGE, PRIVATE_IMAGE = build_named_image("common\n"), build_named_image("private\n")
 
 
 def get_id_and_uid(containerd, reference):
@@ -50,35 +48,64 @@ def delay_events(containerd, reference, image):
     wait_until(lambda: "Failed to handle backOff event" in containerd.read_log())
 
 
-@for_each_version
-@pytest.mark.parametrize("tag_uses_proxy, bob_uses_digest", [(True, False), (False, True)])
-def test_moving_tag_does_not_change_image_of_other_tenant(cluster, version, tag_uses_proxy,
-                                                          bob_uses_digest):
-    cluster.start_rack(nodes=1)
+def start_with_a_common_image(cluster, version, settings=""):
+    """Returns containerd, Alice's tag and Bob's image id. CRI sorts Alice's tag before Bob's."""
+    cluster.start_rack(settings, nodes=1)
     cluster.permissions["alice"].append("alice")
     containerd, registry = cluster.start_containerd(0, version=version), cluster.registry
-    common_image, private_image = build_named_image("common\n"), build_named_image("private\n")
-    pull_as(containerd, "alice", registry.push_image("private", private_image))
-    # CRI sorts this tag before Bob's.
-    alice_reference = registry.push_image("alice:latest", common_image)
-    containerd.pull_image(alice_reference, tag_uses_proxy, "team-alice", username="alice",
-                          password=USERS["alice"])
-    bob_reference = registry.push_image("bob:v1", common_image)
-    if bob_uses_digest:
-        bob_reference = f"{registry.host}/bob@{common_image.digest}"
-    pod = containerd.run_pod()
-    bob_image_id = pull_as(containerd, "bob", bob_reference)
+    pull_as(containerd, "alice", registry.push_image("private", PRIVATE_IMAGE))
+    alice_reference = registry.push_image("alice:latest", COMMON_IMAGE)
+    pull_as(containerd, "alice", alice_reference)
+    return containerd, alice_reference, pull_as(containerd, "bob",
+                                                registry.push_image("bob:v1", COMMON_IMAGE))
 
-    delay_events(containerd, alice_reference, private_image)
-    set_tag_target(containerd, alice_reference, private_image, private_image.digest)
+
+@for_each_version
+def test_moving_tag_does_not_change_image_of_other_tenant(cluster, version):
+    containerd, alice_reference, bob_image_id = start_with_a_common_image(cluster, version)
+    alice_pod, bob_pod = containerd.run_pod("team-alice"), containerd.run_pod("team-bob")
+    delay_events(containerd, alice_reference, COMMON_IMAGE)
+    set_tag_target(containerd, alice_reference, COMMON_IMAGE, COMMON_IMAGE.digest)
+    cluster.registry.push_image("alice:latest", PRIVATE_IMAGE)
+    with ThreadPoolExecutor(1) as executor:
+        pull = executor.submit(pull_as, containerd, "alice", alice_reference)
+        wait_until(lambda: PRIVATE_IMAGE.digest in containerd.run_ctr(
+            "images", "list", f'name=="{alice_reference}"'))
+        assert containerd.run_container(bob_pod, bob_image_id, ["cat", "/name"]) == "common\n"
+    assert get_id_and_uid(containerd, alice_reference) == (pull.result(), 1000)
+    assert containerd.run_container(alice_pod, pull.result(), ["cat", "/name"]) == "private\n"
+    containerd.remove_image(bob_image_id)
+    assert COMMON_IMAGE.digest not in containerd.run_ctr("images", "list")
+
+
+@for_each_version
+def test_tag_that_moves_without_the_proxy_gives_no_other_image(cluster, version):
+    containerd, alice_reference, bob_image_id = start_with_a_common_image(cluster, version)
+    pod = containerd.run_pod("team-bob")
+    delay_events(containerd, alice_reference, PRIVATE_IMAGE)
+    set_tag_target(containerd, alice_reference, PRIVATE_IMAGE, PRIVATE_IMAGE.digest)
+    assert "not authorised" in expect_rpc_error(None, containerd.start_container, pod,
+                                                bob_image_id, SLEEP)
+    wait_until(lambda: get_id_and_uid(containerd, alice_reference)[0] != bob_image_id)
     assert containerd.run_container(pod, bob_image_id, ["cat", "/name"]) == "common\n"
 
-    registry.push_image("alice:latest", private_image)
-    alice_image_id = pull_as(containerd, "alice", alice_reference)
-    assert get_id_and_uid(containerd, alice_reference) == (alice_image_id, 1000)
-    assert containerd.run_container(pod, alice_image_id, ["cat", "/name"]) == "private\n"
-    containerd.remove_image(bob_reference)
-    assert common_image.digest not in containerd.run_ctr("images", "list")
+
+def test_image_id_of_a_pod_has_no_tag(cluster):
+    containerd, alice_reference, image_id = start_with_a_common_image(
+        cluster, "2", '[images]\nidle_timeout = "1s"')
+    container_id = containerd.create_container(containerd.run_pod("team-bob"), image_id, SLEEP)
+
+    def has_plain_image_id():
+        reply = containerd.runtime.call_method("ContainerStatus", "Id", "ContainerStatusResponse",
+                                               id=container_id)
+        return reply.status.image_ref == f"{cluster.registry.host}/alice@{COMMON_IMAGE.digest}"
+
+    assert has_plain_image_id()
+    cluster.registry.push_image("alice:latest", PRIVATE_IMAGE)
+    pull_as(containerd, "alice", alice_reference)
+    # The next process deletes the temporary name without waiting for 10 s.
+    restart_node_and_reconnect(cluster.rack, containerd)
+    wait_until(has_plain_image_id)
 
 
 @for_each_version
@@ -127,7 +154,8 @@ def test_image_has_its_user_after_containerd_started_before_the_node(cluster, ve
     restart_node_and_reconnect(rack, containerd)
     assert pull_as(containerd, "bob", reference) == image_id
     assert get_id_and_uid(containerd, reference) == (image_id, 1000)
-    assert containerd.run_container(containerd.run_pod(), image_id, ["cat", "/name"]) == "app\n"
+    pod = containerd.run_pod("team-bob")
+    assert containerd.run_container(pod, image_id, ["cat", "/name"]) == "app\n"
 
 
 def test_tag_keeps_its_user_while_the_kubelet_may_ask_for_it(cluster):

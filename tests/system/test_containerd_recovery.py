@@ -1,20 +1,25 @@
 """Pods after a restart of their node that has lost mounts or records."""
 
 import os
+import select
 import shutil
+import socket
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from container_fixtures import requires_containers
+from container_fixtures import (  # noqa: F401
+    create_registry, push_shell_image, requires_containers)
 from containerd_driver import VERSIONS
 from containerd_fixtures import (  # noqa: F401
-    SLEEP, build_data_image, expect_rpc_error, hash_data, is_snapshotter_reachable,
+    SLEEP, build_data_image, expect_rpc_error, hash_data, is_snapshotter_reachable, pull_as,
     restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, list_program_entries
+from node_records import damage_image_record, list_image_records
 from rack_driver import wait_until
+from test_snapshot_records import damage_record, replace_record
 from test_snapshot_service import Snapshots
 from test_tree_restore import kill_node_and_keeper
 
@@ -116,11 +121,44 @@ def test_pod_starts_after_the_sandbox_image_record_is_damaged(cluster, version):
     containerd = cluster.start_containerd(0, version=version)
     containerd.run_pod()
     containerd.remove_pods()
-    [record] = rack.directory.glob("nodes/0/images/records/*")
-    record.write_bytes(b"damaged")
+    rack.inject_fault("kill", 0)
+    damage_image_record(rack, cluster.sandbox_image)
     restart_node_and_reconnect(rack, containerd)
     containerd.run_pod()
-    assert f"damaged image record {record}" in rack.read_log(0)
+    assert "cannot read the record of image" in rack.read_log(0)
+
+
+def test_prepare_that_restores_an_image_record_blocks_no_pod(cluster, registry):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    pod = containerd.run_pod()
+    reference = push_shell_image(registry)
+    containerd.pull_image(reference)
+    rack.inject_fault("kill", 0)
+    damage_image_record(rack, reference)
+    restart_node_and_reconnect(rack, containerd)
+    containerd.run_ctr("snapshots", "--snapshotter", "rackpool", "prepare", "unused")
+    registry.stop_server()
+    with ThreadPoolExecutor(3) as executor:
+        with socket.create_server(("127.0.0.1", registry.port)) as listener:
+            executor.submit(containerd.create_container, pod, reference, ["true"])
+            assert select.select([listener], [], [], 30)[0], "the node did not ask the registry"
+            # After a removal, containerd's garbage collection waits for each Prepare call.
+            containerd.run_ctr("snapshots", "--snapshotter", "rackpool", "remove", "unused")
+            containerd.run_ctr("leases", "create", "--id", "unused")
+            executor.submit(containerd.run_ctr, "leases", "delete", "--sync", "unused")
+            time.sleep(1)
+            start = executor.submit(containerd.run_pod)
+            is_blocked = bool(wait([start], timeout=6).not_done)
+        registry.start_server()
+        start.result()
+    assert not is_blocked, "the start of a pod waited for the registry of another image"
+
+
+def get_latest_snapshot(rack):
+    snapshots = Snapshots(rack)
+    with snapshots.channel:
+        return max(snapshots.list_snapshots(), key=lambda name: int(name.split("/")[1]))
 
 
 def test_image_with_a_damaged_snapshot_record_can_be_pulled_again(cluster):
@@ -129,16 +167,15 @@ def test_image_with_a_damaged_snapshot_record_can_be_pulled_again(cluster):
     image, expected = build_data_image(1)
     reference = cluster.registry.push_image("app", image)
     containerd.pull_image(reference, True)
-    record = max(rack.directory.glob("nodes/0/snapshots/records/*"))
+    name = get_latest_snapshot(rack)
     other_reference = cluster.registry.push_image("other", build_data_image(2)[0])
     containerd.pull_image(other_reference, True)
     container_id = containerd.start_container(containerd.run_pod(), other_reference, SLEEP)
     containerd.execute_script(container_id, "echo saved >/file")
-    record.write_bytes(b"damaged")
+    damage_record(rack, name)
     restart_node_and_reconnect(rack, containerd)
     expect_rpc_error(None, containerd.create_container, containerd.run_pod(), reference, SLEEP)
 
-    record.unlink()
     containerd.remove_image(reference)
     containerd.pull_image(reference, True)
     assert hash_data(containerd, reference) == expected
@@ -146,23 +183,20 @@ def test_image_with_a_damaged_snapshot_record_can_be_pulled_again(cluster):
 
 
 def test_image_record_outlasts_a_damaged_top_snapshot_record(cluster):
-    rack = cluster.start_rack(nodes=1)
+    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
     containerd = cluster.start_containerd(0)
     image, expected = build_data_image(1)
     other_reference = cluster.registry.push_image("other", build_data_image(2)[0])
     containerd.pull_image(other_reference, True, "team-a")
-    reference = cluster.registry.push_image("app", image)
-    containerd.pull_image(reference, True)
-    record = max(rack.directory.glob("nodes/0/snapshots/records/*"))
-    image_records = set(rack.directory.glob("nodes/0/images/records/*"))
-    contents = record.read_bytes()
-    record.write_bytes(b"damaged")
+    reference = cluster.registry.push_image("private", image)
+    pull_as(containerd, "alice", reference)
+    name = get_latest_snapshot(rack)
+    contents = damage_record(rack, name)
     restart_node_and_reconnect(rack, containerd)
-    snapshots = Snapshots(rack)
-    with snapshots.channel:
-        snapshots.call_method("Cleanup", "Empty")
-        assert set(rack.directory.glob("nodes/0/images/records/*")) == image_records
-    record.write_bytes(contents)
-    assert hash_data(containerd, reference) == expected
+    containerd.remove_image(other_reference)
+    wait_until(lambda: [record.tenant for record in list_image_records(rack)] == ["team-alice"])
+    replace_record(rack, name, contents)
+    restart_node_and_reconnect(rack, containerd)
+    assert hash_data(containerd, reference, "team-alice") == expected
     containerd.remove_pods_and_images()
-    wait_until(lambda: not all(path.exists() for path in image_records))
+    wait_until(lambda: not list_image_records(rack))

@@ -163,7 +163,7 @@ def create_comparison(cluster, version):
 
     def run_image(containerd, pod, reference, auth):
         try:
-            image_id = containerd.pull_image(reference, True, "team", **auth)
+            image_id = containerd.pull_image(reference, True, **auth)
             return image_id, containerd.run_container(pod, image_id, [])
         except grpc.RpcError as error:
             return containerd.snapshotter, error.details()
@@ -204,7 +204,7 @@ def test_redirect_target_is_answered_without_registry_credentials(cluster, compa
     reference = f"{start_registry(redirect_host=target.host).host}/app:v1"
     compare_images([reference])
     target.add_image("v1", build_named_image("changed"))
-    cluster.containerds[1].pull_image(reference, True, "team", **CREDENTIALS)
+    cluster.containerds[1].pull_image(reference, True, **CREDENTIALS)
     assert not target.has_seen_password
 
 
@@ -220,5 +220,5 @@ def test_proxied_pull_and_its_refetches_use_current_auth_file(cluster, version):
     registry.write_auth_file("bob").replace(auth_file)
     fill_pool(rack)
     registry.reset_counters()
-    assert hash_data(containerd, reference) == expected
+    assert hash_data(containerd, reference, "team") == expected
     assert cluster.count_layer_bytes(image, "rackpool") > 0

@@ -52,7 +52,7 @@ def test_printed_setup_serves_layers_from_pool_and_separates_tenants(cluster, ve
     image, expected = build_data_image(1)
     reference = cluster.registry.push_image("private", image)
     containerd.pull_image(reference, True, "team-a", username="alice", password=USERS["alice"])
-    assert hash_data(containerd, reference) == expected
+    assert hash_data(containerd, reference, "team-a") == expected
     # The third layer is that of the sandbox image, which containerd pulls without the proxy.
     assert rack.get_metrics(1)[POOL_LAYERS] == 3
     assert cluster.count_layer_bytes(image, "containerd") == 0

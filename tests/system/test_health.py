@@ -89,9 +89,9 @@ def test_node_is_unhealthy_without_both_the_pool_and_its_registry(make_rack, reg
 
 def test_node_is_unhealthy_while_its_snapshotter_fails(make_rack):
     rack = make_rack(nodes=1)
-    record = rack.directory / "nodes/0/snapshots/records/1"
+    record = rack.directory / "nodes/0/snapshots/records.db"
     record.parent.mkdir(parents=True)
-    record.write_bytes(b"damaged")
+    record.write_bytes(b"damaged" * 1000)
     for expected_status in (503, 200):
         with socket.socket(socket.AF_UNIX) as connection:
             connection.connect(rack.get_node_status(0)["snapshotter_socket"])

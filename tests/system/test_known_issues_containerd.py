@@ -13,11 +13,8 @@ import pytest
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, start_shell)
 from containerd_driver import NODE_NAMESPACE, Pod
-from containerd_fixtures import (  # noqa: F401
-    BASE_LAYER, POOL_LAYERS, build_data_image, start_cluster)
-from image_builder import build_image
-from rack_driver import EXIT_USAGE, list_processes, wait_until
-from test_containerd_credentials import pull_as
+from containerd_fixtures import POOL_LAYERS, start_cluster  # noqa: F401
+from rack_driver import EXIT_USAGE, list_processes
 
 pytestmark = requires_containers
 
@@ -69,21 +66,6 @@ def test_merged_config_runs_a_runtime_with_its_own_snapshotter(cluster):
     assert get_rpc_error(run_pod, containerd, "default", runtime_handler="other") is None
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="The snapshotter sees only the removals that pass its proxy.")
-def test_extended_image_that_is_removed_without_the_proxy_leaves_no_record(cluster):
-    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
-    containerd, registry = cluster.start_containerd(0), cluster.registry
-    image = build_image([BASE_LAYER])
-    reference = registry.push_image("private:v1", image)
-    image_id = pull_as(containerd, "alice", reference)
-    [record] = rack.directory.glob("nodes/0/images/records/*")
-    pull_as(containerd, "bob", registry.push_image("bob", build_data_image(1, 1000)[0]))
-    containerd.run_ctr("images", "rm", "--sync", reference, image_id,
-                       f"{registry.host}/private@{image.digest}")
-    wait_until(lambda: not record.exists(), timeout_s=4)
-
-
 def list_file_with_du(root):
     assert b"/image-file\n" in subprocess.run(["du", "-ax", f"{root}/"], capture_output=True).stdout
 
@@ -122,16 +104,3 @@ def test_call_on_an_unmodified_file_works_as_on_overlayfs(make_rack, registry, c
         raise AssertionError(f"{call.__name__} failed: {error}") from error
     finally:
         container.communicate()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="A snapshot has only the record of the latest pull with its layers.")
-def test_removed_image_with_the_layers_of_another_leaves_no_record(cluster):
-    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
-    containerd, registry = cluster.start_containerd(0), cluster.registry
-    pull_as(containerd, "bob",
-            registry.push_image("bob", build_image([BASE_LAYER], {"Env": ["A=1"]})))
-    reference = registry.push_image("private", build_image([BASE_LAYER]))
-    containerd.remove_image(pull_as(containerd, "alice", reference))
-    wait_until(lambda: reference.encode() not in
-               rack.run_command("images", node=0, tenant="team-alice").stdout, timeout_s=3)

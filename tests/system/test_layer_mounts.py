@@ -19,6 +19,7 @@ from image_builder import (Entry, build_image, make_directory, make_hard_link, m
                            make_symlink, make_whiteout)
 from rack_driver import wait_until
 from registry_fixtures import Registry
+from test_snapshot_records import edit_records
 from test_snapshot_service import (  # noqa: F401
     TARGET_LABEL, connect_snapshot_service, get_error_code)
 from test_tree_restore import kill_node_and_keeper
@@ -341,7 +342,7 @@ def test_reused_snapshot_id_gets_no_inherited_id_mapped_layer(snapshots, tmp_pat
     snapshots.get_mount("Prepare", "removed", "first", **ID_MAP_LABELS)
     # The state after a kill between the snapshot's removal and its asynchronous unmount.
     snapshot_id = max(int(path.name) for path in snapshots.directory.glob("data/*"))
-    (snapshots.directory / f"records/{snapshot_id}").unlink()
+    edit_records(snapshots.rack, "DELETE FROM snapshots WHERE name = ?", b"removed")
     subprocess.run(["rm", "-r", snapshots.directory / f"data/{snapshot_id}"], check=True)
     snapshots.restart_node()
     mount = snapshots.get_mount("Prepare", "container", "second", **ID_MAP_LABELS)

@@ -162,27 +162,23 @@ def test_credential_helper_works_if_sigchld_is_ignored(make_rack, tmp_path, monk
         assert run_with_timeout(["env", "--ignore-signal=CHLD", *command], 3) == 0
 
 
-def list_refetched_tenants(rack, registry, read_data):
-    """Calls `read_data` with alice's evicted file, whose layer bob has mounted later."""
-    roots = {user: rack.mount_image(registry.push_image(user, IMAGE), tenant=user,
-                                    auth_file=registry.write_auth_file(user))
-             for user in ("alice", "bob")}
-    evict_pages(rack)
-    registry.reset_counters()
-    read_data(roots["alice"] / "data")
-    return {request.path.split("/")[2] for request in registry.list_requests()
-            if "/blobs/" in request.path}
-
-
-@pytest.mark.deadline
-@pytest.mark.parametrize("is_volume", [False, True])
-def test_mount_path_is_refetched_with_its_tenants_credentials(start_configured_rack, tmp_path,
-                                                              is_volume):
-    def read_data(path):
-        script = 'mount --bind "$0" "$1" && cat "$1/data"'
-        assert_read_succeeds(start_reader(path) if not is_volume else subprocess.Popen(
-            ["unshare", "--mount", "sh", "-c", script, path.parent, tmp_path],
-            stdout=subprocess.PIPE, stderr=subprocess.PIPE))
-
-    with Registry(tmp_path / "registry", USERS) as registry:
-        assert list_refetched_tenants(start_configured_rack(), registry, read_data) == {"alice"}
+@pytest.mark.parametrize("has_mount", [False, True])
+def test_refetch_uses_another_holders_credentials_only_for_its_repository(start_configured_rack,
+                                                                          tmp_path, has_mount):
+    permissions = {user: [user] for user in USERS}
+    with Registry(tmp_path / "registry", dict(USERS), permissions) as registry:
+        rack = start_configured_rack()
+        options = {user: dict(tenant=user, auth_file=registry.write_auth_file(user))
+                   for user in USERS}
+        rack.run_command("mount" if has_mount else "pull", registry.push_image("bob", IMAGE),
+                         **options["bob"])
+        root = rack.mount_image(registry.push_image("alice", IMAGE), **options["alice"])
+        # Only a request with bob's credentials could now read alice's repository.
+        permissions.update(alice=[], bob=["alice", "bob"])
+        # The restart drops the cached tokens, as their expiry would.
+        rack.inject_fault("restart", 0)
+        evict_pages(rack)
+        registry.reset_counters()
+        assert_read_succeeds(start_reader(root / "data"))
+        assert {request.path.split("/")[2] for request in registry.list_requests()
+                if "/blobs/" in request.path and request.status < 300} == {"bob"}

@@ -56,7 +56,7 @@ def test_files_are_deleted_with_their_last_name(snapshots):
     snapshots.get_mount("Prepare", "key")
     snapshots.commit_snapshot("name", "key")
     collect_garbage(snapshots, set())
-    assert list(snapshots.directory.glob("*/*")) == []
+    assert list(snapshots.directory.glob("data/*")) == []
 
 
 @pytest.mark.parametrize("key", ["default/1/app", "default/1/extract-1 layer"])
@@ -78,6 +78,7 @@ def test_committed_files_survive_power_loss(make_rack, tmp_path, key):
         descriptor = os.open(snapshots.directory, os.O_RDONLY)
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(descriptor)
+        rack.inject_fault("kill", 0)
         subprocess.run(["umount", snapshots.directory], check=True)
         # Another test's mount namespace may keep the failed file system, so this mounts a copy.
         disk_bytes = disk_path.read_bytes()

@@ -99,16 +99,6 @@ def test_stacks_layers_and_keeps_them_across_restart(snapshots):
     assert list(snapshots.directory.glob("data/*/fs")) == [Path(bottom.source)]
 
 
-def test_record_that_an_older_version_rewrote_opens(snapshots):
-    """Version 0.1.0 does not know the checksum's field, and writes it back after the others."""
-    snapshots.get_mount("Prepare", "key", color="blue")
-    path = next(snapshots.directory.glob("records/*"))
-    checksum_field, other_fields = path.read_bytes()[:9], path.read_bytes()[9:]
-    path.write_bytes(other_fields.replace(b"blue", b"pink") + checksum_field)
-    snapshots.restart_node()
-    assert snapshots.list_snapshots() == {"key": (ACTIVE, "", {"color": "pink"})}
-
-
 def test_cleanup_removes_tree_that_is_deeper_than_the_descriptor_limit(snapshots):
     Path(snapshots.get_mount("Prepare", "key").source, *["d"] * 600).mkdir(parents=True)
     resource.prlimit(snapshots.rack.get_node_status(0)["pid"], resource.RLIMIT_NOFILE, (256, 256))
@@ -193,75 +183,3 @@ def test_acknowledged_changes_survive_kill_under_load(snapshots):
     for key in committed:
         view = snapshots.get_mount("View", "view " + key, key)
         assert Path(view.source, "name").read_text() == key
-
-
-def test_damaged_snapshot_record_leaves_other_snapshots_usable(snapshots):
-    source = snapshots.get_mount("Prepare", "key").source
-    Path(source, "file").write_text("saved")
-    [record] = snapshots.directory.glob("records/*")
-    intact_mount = snapshots.get_mount("Prepare", "intact")
-    original = record.read_bytes()
-    record.write_bytes(original[:5])
-    snapshots.restart_node()
-    assert snapshots.get_mount("Mounts", "intact") == intact_mount
-    assert snapshots.get_mount("Prepare", "new").source != source
-    assert get_error_code(snapshots.get_mount, "Mounts", "key") == "NOT_FOUND"
-    assert f'{record}" is damaged' in snapshots.rack.read_log(0)
-    snapshots.call_method("Cleanup", "Empty")
-    assert record.read_bytes() == original[:5]
-    record.write_bytes(original)
-    assert Path(snapshots.get_mount("Mounts", "key").source, "file").read_text() == "saved"
-
-
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_snapshot_without_its_parent_record_is_refused_and_removable(snapshots, is_deleted):
-    source = snapshots.get_mount("Prepare", "key").source
-    snapshots.commit_snapshot("parent", "key")
-    [record] = snapshots.directory.glob("records/*")
-    snapshots.get_mount("Prepare", "child", "parent")
-    record.write_bytes(b"damaged")
-    if is_deleted:
-        record.unlink()
-    snapshots.restart_node()
-    assert get_error_code(snapshots.get_mount, "Mounts", "child") == "DATA_LOSS"
-    assert snapshots.list_snapshots() == {"child": (ACTIVE, "", {})}
-    snapshots.call_method("Cleanup", "Empty")
-    assert os.path.isdir(source)
-    record.unlink(missing_ok=True)
-    snapshots.remove_snapshot("child")
-    snapshots.call_method("Cleanup", "Empty")
-    assert list(snapshots.directory.glob("data/*")) == []
-
-
-def test_error_for_a_damaged_record_names_a_remedy_that_keeps_the_pool(snapshots):
-    rack = snapshots.rack
-    rack.put_value("key", b"value")
-    source = snapshots.get_mount("Prepare", "key").source
-    [record] = snapshots.directory.glob("records/*")
-    intact_mount = snapshots.get_mount("Prepare", "intact")
-    record.write_bytes(b"damaged")
-    snapshots.restart_node()
-    assert snapshots.list_snapshots().keys() == {"intact"}
-    assert f'{record}" is damaged. Restore the file, or delete it' in rack.read_log(0)
-    record.unlink()
-    snapshots.call_method("Cleanup", "Empty")
-    assert not os.path.exists(source)
-    assert snapshots.get_mount("Mounts", "intact") == intact_mount
-    assert os.path.isdir(snapshots.get_mount("Prepare", "key").source)
-    assert rack.get_value("key") == b"value"
-
-
-def test_purge_removes_a_damaged_record_and_keeps_the_pool(snapshots):
-    rack = snapshots.rack
-    rack.put_value("key", b"value")
-    snapshots.get_mount("Prepare", "key")
-    record = next(snapshots.directory.glob("records/*"))
-    record.write_bytes(b"damaged")
-    snapshots.restart_node()
-    assert get_error_code(snapshots.get_mount, "Mounts", "key") == "NOT_FOUND"
-    assert f'{record}" is damaged' in rack.read_log(0) and record.exists()
-    rack.run_command("down", "--keep-pool", "--purge")
-    rack.run_command("up")
-    snapshots.restart_node()
-    assert snapshots.list_snapshots() == {} and not record.exists()
-    assert rack.get_value("key") == b"value"

@@ -5,9 +5,12 @@ import random
 import re
 import shutil
 import signal
+import sqlite3
 import subprocess
+from contextlib import closing, suppress
 from pathlib import Path
 
+import grpc
 import pytest
 
 from container_fixtures import (  # noqa: F401
@@ -262,18 +265,23 @@ def test_torn_snapshot_record_is_refused(create_machine_rack, tmp_path, damage):
     with snapshots.channel:
         snapshots.get_mount("Prepare", "key", **{f"label{index}": "n" * 4000 for index in range(3)})
     stop_rack(rack)
-    record = next(snapshots.directory.glob("records/*"))
-    if damage == "zero_page":
-        zero_page(record, PAGE_BYTES)
-    else:
-        (tmp_path / "older").write_bytes(record.read_bytes().replace(b"nn", b"oo"))
-        tear_file(record, tmp_path / "older", 0)
+    # This moves the log to the database file, where the labels fill whole pages.
+    database = snapshots.directory / "records.db"
+    with closing(sqlite3.connect(database)) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    contents = database.read_bytes()
+    offset = contents.index(b"n" * 3000) // PAGE_BYTES * PAGE_BYTES
+    page = contents[offset:offset + PAGE_BYTES]
+    page = bytes(PAGE_BYTES) if damage == "zero_page" else page.replace(b"nn", b"oo")
+    database.write_bytes(contents[:offset] + page + contents[offset + PAGE_BYTES:])
     rack.program = create_machine_rack().program
     start_rack(rack, tmp_path / "pool", "file")
     snapshots = Snapshots(rack)
-    with snapshots.channel:
+    # A page that breaks the database's structure makes the node refuse the connection.
+    with snapshots.channel, suppress(grpc.RpcError):
+        snapshots.call_method("Cleanup", "Empty", timeout_s=2)
         assert snapshots.list_snapshots() == {}
-    assert f'{record}" is damaged' in rack.read_log(0)
+    assert str(database) in rack.read_log(0) and (snapshots.directory / "data/1/fs").exists()
 
 
 @requires_containers

@@ -216,6 +216,8 @@ class Daemon {
   Status start_snapshotter() {
     snapshotter::Options options = settings_.snapshotter;
     options.containerd_socket = options.get_containerd_socket(node_.get_id());
+    options.collection_interval = std::clamp<Duration>(
+        settings_.mount_idle_timeout, std::chrono::seconds(1), options.collection_interval);
     // gRPC's threads matter only if several nodes share a machine, as after `rackpool up --nodes`.
     const std::filesystem::directory_iterator nodes(layout_.directory.parent_path());
     options.starts_lazily =
@@ -223,7 +225,7 @@ class Daemon {
     RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_snapshotter_socket()));
     snapshotter_.emplace(std::move(listener), layout_.get_snapshots_directory(), options, [this] {
       return image_services_.open_services().map([this](ImageServices* services) {
-        return snapshotter::Backend{&services->client, services->store.get(),
+        return snapshotter::Backend{&services->client, &settings_.registry, services->store.get(),
                                     services->mounts.get(),
                                     std::bind_front(get_page_capacity, std::ref(node_), location_)};
       });

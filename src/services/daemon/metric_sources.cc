@@ -188,6 +188,9 @@ void write_snapshotter_metrics(const snapshotter::Counters& counters, MetricWrit
                      counters.proxied_pull_count);
   writer.add_counter("snapshotter_refused_pulls_total", "Pulls that the CRI proxy refused.",
                      counters.refused_pull_count);
+  writer.add_counter("snapshotter_refused_mounts_total",
+                     "Mounts for pods whose namespace is not authorised for the image.",
+                     counters.refused_mount_count);
 }
 
 }  // namespace rackpool::daemon

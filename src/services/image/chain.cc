@@ -47,7 +47,7 @@ std::vector<Digest> Chain::list_diff_ids() const {
 const FileTree& Chain::get_tree() const { return state_->get_tree(); }
 
 Status Chain::read(const ImageRange& range, TimePoint arrival_time,
-                   const TenantLister& list_tenants) const {
+                   const std::function<bool()>& is_needed) const {
   Context& context = state_->get_context();
   RACKPOOL_TRY(load_tables());
   RACKPOOL_ASSIGN(plan, plan_read(get_tree(), range));
@@ -55,9 +55,14 @@ Status Chain::read(const ImageRange& range, TimePoint arrival_time,
   for (std::size_t index = 0; index < plan.slices.size(); ++index) {
     if (is_page_hit(plan.lookups[index])) continue;
     const PageSlice& slice = plan.slices[index];
+    const Digest& diff_id = state_->get_layers()[slice.layer_index].diff_id;
+    const auto list_tenants = [&] {
+      if (is_needed && !is_needed()) return std::vector<std::string>();
+      return list_layer_holders(context.catalog, diff_id, get_tenant());
+    };
     RACKPOOL_TRY(state_->get_refetcher().read_page(
-        {.list_tenants = [&] { return list_tenants ? list_tenants() : std::vector{get_tenant()}; },
-         .diff_id = state_->get_layers()[slice.layer_index].diff_id,
+        {.list_tenants = list_tenants,
+         .diff_id = diff_id,
          .page_index = slice.page_index,
          .expected = *get_tree().find_page(slice.layer_index, slice.page_index),
          .offset = slice.offset,

@@ -205,13 +205,6 @@ Status Store::release_snapshotter_image(std::string_view tenant, const Digest& m
       [&](const LeaseKey& key) { return key.manifest_digest == manifest_digest; });
 }
 
-std::vector<std::pair<std::string, Digest>> Store::list_snapshotter_images() const {
-  std::vector<std::pair<std::string, Digest>> images;
-  for (const ImageLease& lease : get_leases().list_leases(Owner::snapshotter))
-    images.emplace_back(lease.key.tenant, lease.key.manifest_digest);
-  return images;
-}
-
 LeaseTable& Store::get_leases() const { return state_->context.catalog.get_leases(); }
 
 bool Store::has_damaged_leases() const { return state_->context.catalog.has_damaged_leases(); }

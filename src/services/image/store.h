@@ -20,8 +20,6 @@ class ChainState;
 struct StoreState;
 }  // namespace detail
 
-using TenantLister = std::function<std::vector<std::string>()>;
-
 // A tenant's open chain of layers. While it or a copy exists, its pages are protected from eviction
 // and its tables stay on disk. Copies are cheap, and must not outlive the store. Thread-safe.
 class Chain {
@@ -35,13 +33,13 @@ class Chain {
   // Opens the tables as a pull does. `read` calls it too. Earlier results of `get_tree` stay valid.
   [[nodiscard]] Status load_tables() const;
 
-  // Fetches missing pages from the registries of the tenants that `list_tenants` returns, in that
-  // order; by default, from those of the chain's tenant. A waiting read calls it repeatedly. The
-  // retry timeout counts from `arrival_time`, or from a page that the registry has served between
-  // then and this call.
+  // Fetches missing pages from the repositories of the chain's tenant, and then from those of every
+  // other tenant that holds the layer, each with that tenant's credentials. A waiting read fails
+  // once `is_needed` returns false. The retry timeout counts from `arrival_time`, or from a page
+  // that the registry has served between then and this call.
   [[nodiscard]] Status read(const ImageRange& range,
                             TimePoint arrival_time = std::chrono::steady_clock::now(),
-                            const TenantLister& list_tenants = {}) const;
+                            const std::function<bool()>& is_needed = {}) const;
   // As `read`, but returns false instead of waiting for the registry or for a rejoin, and for any
   // error.
   [[nodiscard]] bool read_cached(const ImageRange& range) const;
@@ -120,8 +118,6 @@ class Store {
   // As remove_image, for Owner::snapshotter only.
   [[nodiscard]] Status release_snapshotter_image(std::string_view tenant,
                                                  const Digest& manifest_digest);
-  // Returns the tenant and the manifest digest of each image of Owner::snapshotter.
-  [[nodiscard]] std::vector<std::pair<std::string, Digest>> list_snapshotter_images() const;
 
   // These three are as in Catalog.
   [[nodiscard]] LeaseTable& get_leases() const;

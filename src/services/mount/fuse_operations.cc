@@ -1,13 +1,11 @@
 #include "services/mount/fuse_operations.h"
 
 #include <algorithm>
-#include <set>
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
 #include "services/image/format/erofs_format.h"
 #include "services/mount/layers/metadata_device.h"
-#include "services/mount/layers/process_mounts.h"
 #include "services/mount/prefetch/file_read_ahead.h"
 
 namespace rackpool::mount {
@@ -144,53 +142,30 @@ struct LayerRead {
   }
 };
 
-// Returns `first_tenant`, and then each other tenant that uses `layer`.
-std::vector<std::string> list_tenants(const ServedLayer& layer, const std::string& first_tenant) {
-  std::vector<std::string> tenants{first_tenant};
-  std::set<std::string_view> listed_tenants{first_tenant};
-  for (const LayerUser& user : layer.users) {
-    if (listed_tenants.insert(user.tree->tenant).second) tenants.push_back(user.tree->tenant);
-  }
-  return tenants;
-}
-
 // Another tenant's container that needs the same page waits for this request, and sends none of
-// its own. So the registry of any tenant that uses the layer may answer it, also of one that mounts
-// the layer during the wait.
+// its own. So the registry of any tenant that holds the layer may answer it.
 void read_blocking(FileSystem& file_system, const LayerRead& read, const LayerUser& user) {
-  const auto list_current_tenants = [&] {
-    const auto layer = file_system.layers.find_layer(read.layer->number);
-    return layer ? list_tenants(*layer, user.tree->tenant) : std::vector<std::string>();
+  const auto is_served = [&] {
+    return file_system.layers.find_layer(read.layer->number) != nullptr;
   };
   const MutableBytes buffer = read.get_buffer();
-  if (user.tree->chain.read({user.layer_index, read.offset, buffer}, read.arrival_time,
-                            list_current_tenants)) {
+  if (user.tree->chain.read({user.layer_index, read.offset, buffer}, read.arrival_time, is_served))
     return read.reply_with_data(buffer);
-  }
   ++file_system.failed_read_count;
   ::fuse_reply_err(read.request, EIO);
 }
 
-// A request names only its layer and its thread. That is in a container of a tree, or reads through
-// a `mount` path or a volume.
-const LayerUser& find_reading_user(FileSystem& file_system, const LayerRead& read) {
-  const ServedLayer& layer = *read.layer;
+// Returns the user whose queue a waiting read joins, and whose registry it asks first: the tree of
+// the reading container, or else the layer's latest user. Any user gets the same bytes.
+const LayerUser& select_user(FileSystem& file_system, const LayerRead& read) {
   const ContainerRoot root = file_system.container_roots.find_root(read.thread_id);
-  if (const LayerUser* user = layer.find_user(root.tree_number)) return *user;
-  const LayerUser& last_user = layer.users.back();
-  if (list_tenants(layer, last_user.tree->tenant).size() == 1) return last_user;
-  for (const MountEntry& mount : read_open_file_mounts(concatenate("/proc/", read.thread_id))) {
-    const std::string lower_paths = mount.get_option("lowerdir");
-    for (const LayerUser& user : layer.users) {
-      if (lower_paths.ends_with(concatenate('/', kMarkerPrefix, user.tree->number))) return user;
-    }
-  }
-  return last_user;
+  const LayerUser* const user = read.layer->find_user(root.tree_number);
+  return user != nullptr ? *user : read.layer->users.back();
 }
 
 void defer_read(FileSystem& file_system, const LayerRead& read) {
   ++file_system.deferred_read_count;
-  const LayerUser* const user = &find_reading_user(file_system, read);
+  const LayerUser* const user = &select_user(file_system, read);
   file_system.channel->defer_request({user->tree->tenant, read.layer->number},
                                      [=, &file_system](bool is_dropped) {
                                        if (!is_dropped)
@@ -213,7 +188,7 @@ void defer_until_restored(FileSystem& file_system, LayerRead read, fuse_ino_t in
     }
     read.remove_relocation(inode_number);
     read.arrival_time = std::chrono::steady_clock::now();
-    read_blocking(file_system, read, find_reading_user(file_system, read));
+    read_blocking(file_system, read, select_user(file_system, read));
   });
 }
 

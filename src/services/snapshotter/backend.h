@@ -11,6 +11,8 @@ namespace rackpool::snapshotter {
 // The parts of the node that the snapshotter uses. They must outlive it.
 struct Backend {
   registry::Client* registry_client;
+  // Those of `registry_client`.
+  const registry::ClientOptions* registry_options;
   image::Store* store;
   mount::MountServer* mount_server;
   // Returns the bytes of the pool that values do not occupy. Thread-safe.

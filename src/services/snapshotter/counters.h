@@ -28,6 +28,8 @@ struct Counters {
   std::atomic<std::uint64_t> proxied_pull_count{0};
   // The proxied pulls that failed because RackPool could not verify the image.
   std::atomic<std::uint64_t> refused_pull_count{0};
+  // Containers and image volumes whose namespace had no authorisation for the image.
+  std::atomic<std::uint64_t> refused_mount_count{0};
 };
 
 }  // namespace rackpool::snapshotter

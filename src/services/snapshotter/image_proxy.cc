@@ -1,6 +1,5 @@
 #include "services/snapshotter/image_proxy.h"
 
-#include <grpcpp/create_channel.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -9,19 +8,7 @@
 namespace rackpool::snapshotter {
 namespace {
 
-constexpr std::chrono::milliseconds kMaxReconnectDelay{1000};
 constexpr std::chrono::milliseconds kCancellationPollInterval{100};
-
-std::shared_ptr<grpc::Channel> create_channel(const std::filesystem::path& socket_path) {
-  grpc::ChannelArguments arguments;
-  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
-  arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, "localhost");
-  // By default, calls could fail for two minutes after containerd has restarted.
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kMaxReconnectDelay.count());
-  return grpc::CreateCustomChannel("unix:" + socket_path.string(),
-                                   grpc::InsecureChannelCredentials(), arguments);
-}
 
 // Follows containerd's order of precedence.
 Result<registry::Credentials> parse_credentials(const cri::PullImageRequest::AuthConfig& auth,
@@ -94,23 +81,16 @@ grpc::StatusCode get_grpc_code(ErrorCode code) {
 
 }  // namespace
 
-ImageProxy::ImageProxy(SnapshotStore& snapshots, ImagePuller& puller,
-                       registry::Client& registry_client, const Options& options,
+ImageProxy::ImageProxy(ImagePuller& puller, ImageCollector& collector,
+                       const ContainerdClient& containerd, ImageTagger& tagger,
                        std::filesystem::path state_directory, Counters& counters)
-    : snapshots_(snapshots),
-      puller_(puller),
-      registry_client_(registry_client),
-      options_(options),
+    : puller_(puller),
+      collector_(collector),
+      containerd_(containerd),
+      tagger_(tagger),
       state_directory_(std::move(state_directory)),
       counters_(counters),
-      channel_(create_channel(options.containerd_socket)),
-      containerd_(cri::ImageService::NewStub(channel_)),
-      tagger_(channel_) {}
-
-// Between two connection attempts gRPC fails calls at once, even if containerd is back by then.
-void ImageProxy::wait_for_containerd() {
-  channel_->WaitForConnected(std::chrono::system_clock::now() + 3 * kMaxReconnectDelay);
-}
+      stub_(cri::ImageService::NewStub(containerd.get_channel())) {}
 
 // containerd 1.6 reports a directory for a proxy plugin that it never creates. The kubelet then has
 // no statistics, and evicts nothing from a full disk.
@@ -131,62 +111,8 @@ grpc::Status ImageProxy::RemoveImage(Context* context, const Message* request, M
   const auto lock = tagger_.lock_for_removal(*context);
   if (!lock) return lock.error();
   grpc::Status status = forward_request(&Stub::RemoveImage, *context, *request, response);
-  if (!status.ok()) return status;
-  // containerd removes no snapshot of an image that another one extends. A pull that this list
-  // misses waits for `lock` before it reassigns its snapshot.
-  if (const auto chain_ids = list_image_chain_ids(*context))
-    puller_.release_all_unused_images(&*chain_ids);
+  collector_.request_collection();
   return status;
-}
-
-std::optional<std::set<registry::Digest>> ImageProxy::list_image_chain_ids(const Context& context) {
-  Message opaque_list;
-  cri::ListImagesResponse list;
-  if (!forward_request(&Stub::ListImages, context, Message(), &opaque_list).ok() ||
-      !list.ParseFromString(opaque_list.SerializeAsString())) {
-    return std::nullopt;
-  }
-  std::set<registry::Digest> chain_ids;
-  std::set<std::string> image_ids;
-  for (const auto& image : list.images()) {
-    if (!chain_ids_.contains(image.id())) {
-      const auto chain_id = fetch_chain_id(context, image.id());
-      if (!chain_id) {
-        if (chain_id.error().error_code() != grpc::RESOURCE_EXHAUSTED) return std::nullopt;
-        // The configuration exceeds the message size limit, and would at every later call.
-        for (const auto* names : {&image.repo_tags(), &image.repo_digests()}) {
-          for (const std::string& name : *names) chain_ids.merge(puller_.find_chain_ids(name));
-        }
-        continue;
-      }
-      chain_ids_[image.id()] = *chain_id;
-    }
-    image_ids.insert(image.id());
-    chain_ids.insert(chain_ids_[image.id()]);
-  }
-  std::erase_if(chain_ids_, [&](const auto& entry) { return !image_ids.contains(entry.first); });
-  return chain_ids;
-}
-
-RpcResult<registry::Digest> ImageProxy::fetch_chain_id(const Context& context,
-                                                       const std::string& image_id) {
-  // The rest of this JSON object is the image's configuration, which may be too large to parse.
-  constexpr std::string_view kPrefix = R"({"chainID":")";
-  cri::ImageStatusRequest request;
-  request.mutable_image()->set_image(image_id);
-  request.set_verbose(true);
-  cri::ImageStatusResponse response;
-  const grpc::Status status = forward_request(&Stub::ImageStatus, context, request, &response);
-  std::string_view info = (*response.mutable_info())["info"];
-  if (status.ok() && info.starts_with(kPrefix)) {
-    info.remove_prefix(kPrefix.size());
-    // An image without layers has an empty chain id, and no snapshot.
-    if (info.starts_with('"')) return registry::Digest{};
-    if (const auto chain_id = registry::Digest::parse(info.substr(0, info.find('"'))))
-      return *chain_id;
-  }
-  spdlog::warn("containerd reports no chain id for image {}: {}", image_id, status.error_message());
-  return tl::unexpected(status.ok() ? grpc::Status(grpc::UNKNOWN, "no chain id") : status);
 }
 
 template <typename T>
@@ -202,7 +128,7 @@ grpc::Status ImageProxy::PullImage(Context* context, const cri::PullImageRequest
                                    cri::PullImageResponse* response) {
   ++counters_.proxied_pull_count;
   grpc::Status status = set_response(pull_and_forward(*context, *request), response);
-  puller_.release_unused_images();
+  if (!status.ok()) collector_.request_collection();
   return status;
 }
 
@@ -212,10 +138,8 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   RACKPOOL_ASSIGN(credentials, refuse_on_error(parse_credentials(request.auth(),
                                                                  reference.repository.registry)));
   const std::string& pod_namespace = request.sandbox_config().metadata().pod_namespace();
-  const bool is_for_namespace = options_.tenant_from_namespace && !pod_namespace.empty();
-  const std::string& tenant = is_for_namespace ? pod_namespace : options_.tenant;
-  std::shared_ptr<const Pull> pull =
-      puller_.pull_image(tenant, is_for_namespace, reference, credentials, context);
+  const std::shared_ptr<const Pull> pull =
+      puller_.pull_image(puller_.get_tenant(pod_namespace), reference, credentials, {&context});
   RACKPOOL_TRY(refuse_on_error(pull->image.and_then(check_not_checkpoint)));
 
   // containerd's calls of Prepare find `pull` while this call waits.
@@ -228,39 +152,36 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   std::future<void> preparation;
   if (!pod_namespace.empty())
     preparation = std::async([this, pull] { puller_.prepare_start(*pull); });
-  // containerd reads the lower layers when it unpacks a layer above them.
-  if (!pull->capacity_status) RACKPOOL_TRY(reassign_snapshots(*pull));
   RACKPOOL_ASSIGN(response, forward_pull(context, request));
 
-  // containerd's image id is the configuration's digest. Its versions prefer different manifests of
-  // an index, and the one that it selected is the one to verify.
   RACKPOOL_ASSIGN(image_id, refuse_on_error(registry::ContentDigest::parse(response.image_ref())));
-  if (image_id != pull->image->config_digest) {
-    RACKPOOL_ASSIGN(manifest_digest,
-                    refuse_on_error(registry_client_.find_manifest(
-                        {reference.repository, "", digest}, image_id, pull->keychain, tenant)));
-    pull = puller_.pull_image(tenant, is_for_namespace, {reference.repository, "", manifest_digest},
-                              credentials, context);
-    RACKPOOL_TRY(refuse_on_error(pull->image.and_then(check_not_checkpoint)));
-    if (!pod_namespace.empty()) puller_.prepare_start(*pull);
-  }
+  RACKPOOL_ASSIGN(selected_pull, verify_selected_manifest(context, pull, credentials, image_id));
+  if (selected_pull != pull && !pod_namespace.empty()) puller_.prepare_start(*selected_pull);
   RACKPOOL_TRY(tagger_.publish_name(context, name, digest, response.image_ref()));
-  RACKPOOL_TRY(reassign_snapshots(*pull));
   return response;
 }
 
-// containerd may reuse another tenant's snapshot, but the pod that follows a pull should depend on
-// its own tenant's credentials and quota. Images that no pod pulled, such as the sandbox image,
-// also start without a pull, so no namespace takes their snapshots over.
-RpcResult<void> ImageProxy::reassign_snapshots(const Pull& pull) {
-  std::vector<OwnedChain> chains;
-  for (const image::ImageLayer& layer : pull.image->layers)
-    chains.push_back(
-        {pull.tenant, layer.chain_id, pull.image->manifest_digest, pull.is_for_namespace});
-  std::ranges::reverse(chains);
-  RACKPOOL_ASSIGN(old_images, snapshots_.reassign_pool_snapshots(chains, options_.tenant));
-  puller_.release_unused_images(old_images);
-  return {};
+// containerd's versions prefer different manifests of an index. Its image id is the digest of the
+// configuration, which several of them can share.
+RpcResult<std::shared_ptr<const Pull>> ImageProxy::verify_selected_manifest(
+    const Context& context, std::shared_ptr<const Pull> pull,
+    const registry::Credentials& credentials, const registry::ContentDigest& image_id) {
+  const image::Image& image = *pull->image;
+  if (image.config_digest == image_id) {
+    if (image.resolved_digest == image.manifest_digest) return pull;
+    RACKPOOL_ASSIGN(verified, containerd_.find_manifest(context, image.manifest_digest));
+    if (verified) return pull;
+  }
+  RACKPOOL_ASSIGN(selected, containerd_.find_manifest(context, image.resolved_digest, image_id));
+  if (!selected) {
+    return make_rpc_error(grpc::ABORTED,
+                          concatenate("containerd has no manifest of ", pull->reference.to_string(),
+                                      " with the configuration ", image_id.to_string()));
+  }
+  pull = puller_.pull_image(pull->tenant, {pull->reference.repository, "", selected->digest},
+                            credentials, {&context});
+  RACKPOOL_TRY(refuse_on_error(pull->image.and_then(check_not_checkpoint)));
+  return pull;
 }
 
 // containerd commits several transactions for each pull, one at a time, so simultaneous pulls of

@@ -7,12 +7,11 @@
 // reason containerd pulls by digest: a registry could give it another image for the tag.
 #pragma once
 
-#include <grpcpp/channel.h>
-
 #include <future>
 
 #include "services/snapshotter/counters.h"
 #include "services/snapshotter/cri_images.grpc.pb.h"
+#include "services/snapshotter/image_collector.h"
 #include "services/snapshotter/image_puller.h"
 #include "services/snapshotter/image_tagger.h"
 
@@ -20,11 +19,8 @@ namespace rackpool::snapshotter {
 
 class ImageProxy final : public cri::ImageService::Service {
  public:
-  ImageProxy(SnapshotStore& snapshots, ImagePuller& puller, registry::Client& registry_client,
-             const Options& options, std::filesystem::path state_directory, Counters& counters);
-
-  // To containerd.
-  [[nodiscard]] const std::shared_ptr<grpc::Channel>& get_channel() const { return channel_; }
+  ImageProxy(ImagePuller& puller, ImageCollector& collector, const ContainerdClient& containerd,
+             ImageTagger& tagger, std::filesystem::path state_directory, Counters& counters);
 
  private:
   using Context = grpc::ServerContext;
@@ -49,36 +45,30 @@ class ImageProxy final : public cri::ImageService::Service {
   grpc::Status forward_request(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
                                                             Response*),
                                const Context& context, const Request& request, Response* response) {
-    wait_for_containerd();
-    return (*containerd_.*method)(grpc::ClientContext::FromServerContext(context).get(), request,
-                                  response);
+    containerd_.wait_for_connection();
+    return (*stub_.*method)(grpc::ClientContext::FromServerContext(context).get(), request,
+                            response);
   }
 
-  void wait_for_containerd();
   RpcResult<cri::PullImageResponse> pull_and_forward(const Context& context,
                                                      cri::PullImageRequest request);
   RpcResult<cri::PullImageResponse> forward_pull(const Context& context,
                                                  const cri::PullImageRequest& request);
-  RpcResult<void> reassign_snapshots(const Pull& pull);
-  // Returns the top chain id of each image of CRI, or nullopt after any error. Requires
-  // ImageTagger::lock_for_removal.
-  std::optional<std::set<registry::Digest>> list_image_chain_ids(const Context& context);
-  RpcResult<registry::Digest> fetch_chain_id(const Context& context, const std::string& image_id);
+  // Returns `pull`, or a new pull if containerd has selected another manifest of the index.
+  RpcResult<std::shared_ptr<const Pull>> verify_selected_manifest(
+      const Context& context, std::shared_ptr<const Pull> pull,
+      const registry::Credentials& credentials, const registry::ContentDigest& image_id);
   // Logs and counts an error.
   template <typename T>
   RpcResult<T> refuse_on_error(Result<T> result);
 
-  SnapshotStore& snapshots_;
   ImagePuller& puller_;
-  registry::Client& registry_client_;
-  const Options& options_;
+  ImageCollector& collector_;
+  const ContainerdClient& containerd_;
+  ImageTagger& tagger_;
   const std::filesystem::path state_directory_;
   Counters& counters_;
-  const std::shared_ptr<grpc::Channel> channel_;
-  const std::unique_ptr<Stub> containerd_;
-  ImageTagger tagger_;
-  // The cache of `list_image_chain_ids`, by image id.
-  std::map<std::string, registry::Digest> chain_ids_;
+  const std::unique_ptr<Stub> stub_;
   std::mutex mutex_;
   // The pulls that containerd is performing. Guarded by `mutex_`.
   std::map<std::string, std::shared_future<RpcResult<cri::PullImageResponse>>> forwarded_pulls_;

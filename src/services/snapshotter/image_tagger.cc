@@ -4,22 +4,31 @@
 #include <thread>
 
 #include "core/base/errors.h"
+#include "services/snapshotter/containerd_client.h"
+#include "services/snapshotter/snapshot_keys.h"
 
 namespace rackpool::snapshotter {
 namespace {
 
 namespace images = containerd::services::images::v1;
-using Clock = std::chrono::steady_clock;
+using std::chrono::steady_clock;
 
 // CRI handles all events on one thread, which each hung shim can block for 10 s.
 constexpr std::chrono::seconds kEventTimeout{30};
 constexpr std::chrono::milliseconds kMaxPollInterval{100};
 // The kubelet asks for the user right after its pull, in a call that identifies no pod.
 constexpr std::chrono::seconds kUserLookupTime{5};
+// The kubelet creates a container right after its pull. That fails if it overlaps the deletion of
+// the image's first name.
+constexpr std::chrono::seconds kTemporaryNameLifetime{10};
+// How long pulls wait for CRI to handle the deletion of a temporary name.
+constexpr std::chrono::seconds kDeletionTimeout{1};
+// Marks a temporary name. Its value is the image's id.
+constexpr const char* kTemporaryLabel = "rackpool/temporary-name-of";
 
 std::unique_ptr<grpc::ClientContext> create_call_context(const grpc::ServerContext& context) {
   auto call_context = grpc::ClientContext::FromServerContext(context);
-  call_context->AddMetadata("containerd-namespace", "k8s.io");
+  call_context->AddMetadata(kNamespaceHeader, kCriNamespace);
   return call_context;
 }
 
@@ -67,24 +76,20 @@ RpcResult<void> ImageTagger::publish_name(const Context& context, const Containe
                                           const registry::ContentDigest& digest,
                                           const std::string& image_id) {
   const std::string digest_name = name.format_digest_name(digest);
-  const std::string tag_name = name.repository + ":" + (name.tag.empty() ? "by-digest" : name.tag);
+  const std::string tag_name = name.repository + ":" + name.tag;
   const std::shared_ptr<TagState> state = obtain_tag_state(tag_name);
   std::unique_lock tag_lock(state->mutex, std::defer_lock);
   RACKPOOL_TRY(lock_unless_cancelled(tag_lock, context));
   std::shared_lock removal_lock(removal_mutex_, std::defer_lock);
   RACKPOOL_TRY(lock_unless_cancelled(removal_lock, context));
+  record_use(image_id);
   RACKPOOL_ASSIGN(image, get_image(context, digest_name));
   if (image.id() != image_id) return make_removal_error(digest_name);
-  if (!name.tag.empty() || !image.repo_tags().empty()) {
-    RACKPOOL_TRY(add_immutable_name(context, image, tag_name, digest_name));
-  }
-  if (!name.tag.empty()) {
-    RACKPOOL_TRY(set_tag(context, tag_name, digest_name, image, *state));
-  }
+  if (!name.tag.empty()) RACKPOOL_TRY(set_tag(context, tag_name, digest_name, image, *state));
   RACKPOOL_TRY(wait_for_image(context, name.text,
                               [&](const Image& current) { return current.id() == image_id; }));
   const std::lock_guard lock(mutex_);
-  state->user_lookup_deadline = Clock::now() + kUserLookupTime;
+  state->user_lookup_deadline = steady_clock::now() + kUserLookupTime;
   return {};
 }
 
@@ -95,9 +100,57 @@ RpcResult<std::unique_lock<std::shared_timed_mutex>> ImageTagger::lock_for_remov
   return lock;
 }
 
+void ImageTagger::delete_temporary_names(const std::stop_token& stop_token) {
+  if (!has_temporary_names_.exchange(false)) return;
+  const auto run_call = [&](auto& stub, auto method, const auto& request, auto& response) {
+    return run_background_call(stop_token, kCriNamespace,
+                               [&](grpc::ClientContext& context) {
+                                 return std::invoke(method, stub, &context, request, &response);
+                               })
+        .ok();
+  };
+  images::ListRequest request;
+  request.add_filters(concatenate("labels.\"", kTemporaryLabel, '"'));
+  images::ImageList list;
+  // The next call confirms each deletion.
+  if (!run_call(records_, &images::Images::Stub::List, request, list) || list.images_size() != 0)
+    has_temporary_names_ = true;
+  for (const Record& record : list.images()) {
+    const std::unique_lock lock(removal_mutex_, kMaxPollInterval);
+    if (!lock || is_recently_used(get_label(record.labels(), kTemporaryLabel))) continue;
+    images::ImageName name;
+    name.set_name(record.name());
+    if (images::Empty empty; !run_call(records_, &images::Images::Stub::Delete, name, empty))
+      return;
+    cri::ImageStatusRequest query;
+    query.mutable_image()->set_image(get_label(record.labels(), kTemporaryLabel));
+    const auto deadline = steady_clock::now() + kDeletionTimeout;
+    for (cri::ImageStatusResponse response;
+         run_call(cri_, &cri::ImageService::Stub::ImageStatus, query, response) &&
+         std::ranges::count(response.image().repo_digests(), record.name()) != 0;) {
+      if (steady_clock::now() > deadline) return;
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
+  }
+}
+
+void ImageTagger::record_use(const std::string& image_id) {
+  const std::lock_guard lock(mutex_);
+  const auto now = steady_clock::now();
+  std::erase_if(use_times_,
+                [&](const auto& entry) { return entry.second + kTemporaryNameLifetime < now; });
+  use_times_[image_id] = now;
+}
+
+bool ImageTagger::is_recently_used(const std::string& image_id) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = use_times_.find(image_id);
+  return entry != use_times_.end() && steady_clock::now() <= entry->second + kTemporaryNameLifetime;
+}
+
 std::shared_ptr<ImageTagger::TagState> ImageTagger::obtain_tag_state(const std::string& tag_name) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(tag_states_, [now = Clock::now()](const auto& entry) {
+  std::erase_if(tag_states_, [now = steady_clock::now()](const auto& entry) {
     return entry.second.use_count() == 1 && entry.second->user_lookup_deadline < now;
   });
   std::shared_ptr<TagState>& state = tag_states_[tag_name];
@@ -133,9 +186,14 @@ RpcResult<void> ImageTagger::set_tag(const Context& context, const std::string& 
 RpcResult<void> ImageTagger::add_immutable_name(const Context& context, const Image& image,
                                                 const std::string& tag_name,
                                                 const std::string& source_name) {
+  record_use(image.id());
   if (has_immutable_first_name(image)) return {};
   RACKPOOL_ASSIGN(record, get_record(context, source_name));
-  RACKPOOL_TRY(copy_record(context, tag_name + "@" + record.target().digest(), record));
+  (*record.mutable_labels())[kTemporaryLabel] = image.id();
+  const RpcResult<void> result =
+      copy_record(context, tag_name + "@" + record.target().digest(), record);
+  has_temporary_names_ = true;
+  RACKPOOL_TRY(result);
   return wait_for_image(context, image.id(), has_immutable_first_name);
 }
 
@@ -204,11 +262,11 @@ RpcResult<ImageTagger::Image> ImageTagger::get_image(const Context& context,
 
 RpcResult<void> ImageTagger::wait_for_image(const Context& context, const std::string& name,
                                             const std::function<bool(const Image&)>& is_expected) {
-  const auto deadline = Clock::now() + kEventTimeout;
+  const auto deadline = steady_clock::now() + kEventTimeout;
   for (std::chrono::milliseconds delay{1};; delay = std::min(2 * delay, kMaxPollInterval)) {
     RACKPOOL_ASSIGN(image, get_image(context, name));
     if (is_expected(image)) return {};
-    if (Clock::now() >= deadline) {
+    if (steady_clock::now() >= deadline) {
       return make_rpc_error(grpc::DEADLINE_EXCEEDED,
                             concatenate("containerd's CRI plugin has not updated the names of ",
                                         name, " within ", kEventTimeout.count(), " s"));

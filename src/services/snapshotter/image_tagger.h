@@ -5,8 +5,10 @@
 // ImageStatus reports for the pod's image name, or as root if that name is unknown. CRI finds the
 // layers of an id through the first of its cached names. It sorts NAME:TAG@DIGEST before NAME:TAG,
 // and that before NAME@DIGEST. Therefore:
-// 1. An image gets a name NAME:TAG@DIGEST, which never changes its target, before it gets or loses
-//    a tag. Otherwise its id would resolve to the tag's new image until CRI has handled the event.
+// 1. An image gets a name NAME:TAG@DIGEST, which never changes its target, before it loses a tag.
+//    Otherwise its id would resolve to the tag's new image until CRI has handled the event, and the
+//    Authorizer would refuse the container. The name is temporary, because a pod's status reports
+//    it as `imageID`, where many tools accept only NAME@DIGEST.
 // 2. A pull succeeds only once ImageStatus of the caller's own text gives the image.
 // 3. No removal overlaps these steps. It deletes the cached names, whatever their current targets.
 #pragma once
@@ -14,9 +16,11 @@
 #include <grpcpp/channel.h>
 #include <grpcpp/server_context.h>
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <shared_mutex>
+#include <stop_token>
 #include <string>
 
 #include "services/registry/reference.h"
@@ -61,6 +65,9 @@ class ImageTagger {
   // The caller holds the result while containerd removes an image.
   [[nodiscard]] RpcResult<std::unique_lock<std::shared_timed_mutex>> lock_for_removal(
       const grpc::ServerContext& context);
+  // Deletes the names of rule 1 whose images have neither lost a tag nor been pulled for 10 s.
+  // After an error, the next call tries again.
+  void delete_temporary_names(const std::stop_token& stop_token);
 
  private:
   using Context = grpc::ServerContext;
@@ -73,6 +80,8 @@ class ImageTagger {
     std::chrono::steady_clock::time_point user_lookup_deadline;
   };
 
+  void record_use(const std::string& image_id);
+  [[nodiscard]] bool is_recently_used(const std::string& image_id);
   std::shared_ptr<TagState> obtain_tag_state(const std::string& tag_name);
   RpcResult<void> set_tag(const Context& context, const std::string& tag_name,
                           const std::string& digest_name, const Image& image,
@@ -94,9 +103,13 @@ class ImageTagger {
   const std::unique_ptr<containerd::services::images::v1::Images::Stub> records_;
   const std::unique_ptr<cri::ImageService::Stub> cri_;
   std::shared_timed_mutex removal_mutex_;
-  // Guards `tag_states_`.
+  // Whether containerd may have a name of rule 1. An earlier process can have left one.
+  std::atomic<bool> has_temporary_names_{true};
+  // Guards the members below.
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<TagState>> tag_states_;
+  // By image id: when it was last pulled or lost a tag.
+  std::map<std::string, std::chrono::steady_clock::time_point> use_times_;
 };
 
 }  // namespace rackpool::snapshotter

@@ -7,8 +7,8 @@
 
 #include "services/snapshotter/cri_images.grpc.pb.h"
 #include "services/snapshotter/grpc_status.h"
+#include "services/snapshotter/snapshot_keys.h"
 #include "services/snapshotter/snapshots.grpc.pb.h"
-#include "services/snapshotter/state_directory.h"
 
 namespace rackpool::snapshotter {
 

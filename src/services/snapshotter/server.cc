@@ -43,13 +43,22 @@ struct Services {
   Services(std::unique_ptr<SnapshotStore> snapshot_store, const Options& options,
            const std::filesystem::path& state_directory, const Backend& backend, Counters& counters)
       : snapshots(std::move(snapshot_store)),
-        puller(backend, *snapshots, options),
-        image_proxy(*snapshots, puller, *backend.registry_client, options, state_directory,
-                    counters),
-        snapshot_service(*snapshots, puller, image_proxy.get_channel(), counters) {}
+        mounter(*snapshots, *backend.mount_server),
+        containerd(options.containerd_socket),
+        tagger(containerd.get_channel()),
+        puller(backend, containerd, options),
+        authorizer(*backend.store, puller, containerd, options, counters),
+        collector(backend, *snapshots, puller, containerd, tagger, options.collection_interval),
+        image_proxy(puller, collector, containerd, tagger, state_directory, counters),
+        snapshot_service(*snapshots, mounter, puller, authorizer, collector, counters) {}
 
   std::unique_ptr<SnapshotStore> snapshots;
+  SnapshotMounter mounter;
+  ContainerdClient containerd;
+  ImageTagger tagger;
   ImagePuller puller;
+  Authorizer authorizer;
+  ImageCollector collector;
   ImageProxy image_proxy;
   SnapshotService snapshot_service;
 };
@@ -116,11 +125,6 @@ class Server::State {
     ::unlink(path.c_str());
     if (!status) has_failed_call_ = true;
     return status;
-  }
-
-  Status check_records() {
-    SnapshotStore* const snapshots = open_snapshots_;
-    return snapshots == nullptr ? Status() : snapshots->check_records();
   }
 
  private:
@@ -190,10 +194,9 @@ class Server::State {
   Status create_services() {
     RACKPOOL_ASSIGN(backend, open_backend_());
     RACKPOOL_ASSIGN(snapshots, SnapshotStore::open_store(state_directory_, *backend.mount_server));
-    // The proxy creates a gRPC channel.
+    // The client of containerd creates a gRPC channel.
     const ResourceWaitScope scope;
     services_.emplace(std::move(snapshots), options_, state_directory_, backend, counters_);
-    open_snapshots_ = services_->snapshots.get();
     return {};
   }
 
@@ -208,8 +211,6 @@ class Server::State {
   // Guards the construction of `services_`.
   std::mutex mutex_;
   std::optional<Services> services_;
-  // Of `services_`, for callers that must not wait for `mutex_`.
-  std::atomic<SnapshotStore*> open_snapshots_{nullptr};
   // Once `thread_` has started, only that uses it, or `grpc_start_` while it is valid. It stops
   // before the services that it calls.
   std::optional<GrpcServer> grpc_;
@@ -229,7 +230,6 @@ Server::~Server() = default;
 const Counters& Server::get_counters() const { return state_->get_counters(); }
 
 Status Server::check_health() const {
-  RACKPOOL_TRY(state_->check_records());
   if (!state_->is_failing()) return state_->check_state_directory();
   return make_error(ErrorCode::unavailable,
                     "the snapshotter cannot serve containerd; the node's log has the cause");

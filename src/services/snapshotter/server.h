@@ -26,7 +26,7 @@ class Server {
   ~Server();
 
   [[nodiscard]] const Counters& get_counters() const;
-  // Fails while containerd cannot be served, for example because a record is damaged.
+  // Fails while containerd cannot be served, for example because the record database is damaged.
   [[nodiscard]] Status check_health() const;
 
  private:

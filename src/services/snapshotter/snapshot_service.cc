@@ -4,30 +4,11 @@
 
 #include "core/base/errors.h"
 #include "services/registry/text.h"
-#include "services/snapshotter/pod_lookup.h"
 
 namespace rackpool::snapshotter {
 namespace {
 
-// An image's layer annotations can set these two labels, so they only say what to pull. Access is
-// decided by the registry, and the chain id is computed from the pulled bytes.
-constexpr const char* kImageLabel = "containerd.io/snapshot/cri.image-ref";
-constexpr const char* kManifestLabel = "containerd.io/snapshot/cri.manifest-digest";
-
 constexpr int kMaxListBatchSize = 100;
-constexpr std::chrono::milliseconds kCancellationPollInterval{100};
-
-std::string get_label(const auto& request, const char* name) {
-  const auto label = request.labels().find(name);
-  return label == request.labels().end() ? "" : label->second;
-}
-
-std::optional<registry::Reference> parse_image_labels(const auto& request) {
-  const auto reference = registry::Reference::parse(get_label(request, kImageLabel));
-  const auto manifest_digest = registry::ContentDigest::parse(get_label(request, kManifestLabel));
-  if (!reference || !manifest_digest) return std::nullopt;
-  return registry::Reference{reference->repository, reference->tag, *manifest_digest};
-}
 
 // containerd sends one filter only, `labels."containerd.io/snapshot.ref"==CHAIN_ID,parent=="NAME"`,
 // and checks each result against it again. Returns its CHAIN_ID.
@@ -53,40 +34,38 @@ grpc::Status SnapshotService::Prepare(Context* context, const api::CreateRequest
 
 RpcResult<api::MountList> SnapshotService::create_snapshot(const Context& context, api::Kind kind,
                                                            const api::CreateRequest& request) {
-  auto mounts = snapshots_.create_snapshot(kind, request);
-  // containerd mounts an image volume without a Mounts call, but its pod exists already.
-  if (mounts && parse_volume_pod_id(request.key()))
-    return get_tenant_mounts(context, request.key(), /*may_wait=*/false);
-  if (mounts) return mounts;
-  const auto ancestor = snapshots_.find_pool_snapshot(request.parent());
-  if (!ancestor) return mounts;
-  const auto reference = parse_image_labels(ancestor->first);
-  if (!reference || !puller_.restore_image(ancestor->second, *reference, context)) return mounts;
-  return snapshots_.create_snapshot(kind, request);
+  // CRI ignores the result for a container, and calls Mounts without holding the snapshot lock. So
+  // a mount that waits for a registry blocks no other pod.
+  if (kind == api::ACTIVE && is_cri_container_key(request.key())) {
+    RACKPOOL_TRY(snapshots_.create_snapshot(kind, request));
+    return api::MountList();
+  }
+  RACKPOOL_ASSIGN(lower_layers, snapshots_.get_child_layers(request.parent()));
+  RACKPOOL_ASSIGN(tenants, authorizer_.authorize_creation(context, request.key(), lower_layers));
+  RACKPOOL_TRY(snapshots_.create_snapshot(kind, request));
+  auto mounts = snapshots_.get_snapshot(request.key()).and_then([&](const Snapshot& snapshot) {
+    return mounter_.mount_snapshot(snapshot, tenants);
+  });
+  // If the removal fails too, containerd's garbage collection repeats it.
+  if (!mounts) std::ignore = snapshots_.remove_snapshot(request.key());
+  return mounts;
 }
 
 RpcResult<bool> SnapshotService::serve_layer_from_pool(const Context& context,
                                                        const api::CreateRequest& request) {
-  const auto chain_id = registry::Digest::parse(get_label(request, kTargetLabel));
-  const auto pull = chain_id ? puller_.obtain_pull(*chain_id, parse_image_labels(request), context,
-                                                   containerd_channel_)
-                             : nullptr;
+  const auto chain_id = registry::Digest::parse(get_label(request.labels(), kTargetLabel));
+  const auto pull =
+      chain_id ? puller_.obtain_pull(*chain_id, parse_image_labels(request.labels()), context)
+               : nullptr;
   if (context.IsCancelled()) return tl::unexpected(grpc::Status::CANCELLED);
   if (!pull) {
     return record_fallback(
         request, FallbackReason::no_labels,
         "the pull has no image labels; pull through CRI with disable_snapshot_annotations = false");
   }
-  if (pull->is_cancelled) {
-    // containerd unpacks the image above this snapshot, whose tenant would refetch its layers.
-    const auto ancestor = snapshots_.find_pool_snapshot(request.parent());
-    if (ancestor && !puller_.is_node_chain(ancestor->second))
-      puller_.start_background_pull(pull->reference);
-  }
   if (!pull->image)
     return record_fallback(request, FallbackReason::pull_failed, pull->image.error().describe());
-  const auto chain = pull->find_chain(*chain_id);
-  if (!chain) {
+  if (!pull->has_chain(*chain_id)) {
     return record_fallback(
         request, FallbackReason::wrong_labels,
         "the labelled image " + pull->reference.to_string() + " has no such layer");
@@ -102,7 +81,7 @@ RpcResult<bool> SnapshotService::serve_layer_from_pool(const Context& context,
     return record_fallback(request, FallbackReason::inode_collision,
                            "hard-linked files of two layers have the same inode number");
   }
-  RACKPOOL_TRY(snapshots_.create_pool_snapshot(request, *chain));
+  RACKPOOL_TRY(snapshots_.create_pool_snapshot(request, *chain_id));
   ++counters_.pool_layer_count;
   return true;
 }
@@ -121,65 +100,24 @@ grpc::Status SnapshotService::View(Context* context, const api::CreateRequest* r
   return set_response(create_snapshot(*context, api::VIEW, *request), response);
 }
 
-RpcResult<void> SnapshotService::correct_tenant(const Context& context, const std::string& key) {
-  const auto mounted_chain = snapshots_.find_replaceable_chain(key);
-  const auto ancestor = snapshots_.find_pool_snapshot(key);
-  if (!mounted_chain || !ancestor) return {};
-  const OwnedChain& pool_chain = ancestor->second;
-  std::vector<OwnedChain> chains = puller_.list_namespace_chains(mounted_chain->chain_id);
-  if (!pool_chain.is_for_namespace) chains.push_back(pool_chain);
-  std::erase_if(chains, [&](const auto& chain) { return chain.tenant == mounted_chain->tenant; });
-  if (chains.empty()) return {};
-  const auto container = find_pod_container(containerd_channel_, context, key);
-  if (!container) return {};
-  const auto chain = std::ranges::find_if(chains, [&](const OwnedChain& candidate) {
-    return container->is_sandbox
-               ? !candidate.is_for_namespace
-               : candidate.is_for_namespace && candidate.tenant == container->pod_namespace;
-  });
-  return chain == chains.end() ? RpcResult<void>() : snapshots_.replace_mounted_chain(key, *chain);
-}
-
-RpcResult<void> SnapshotService::apply_background_pull(const Context& context,
-                                                       const std::string& key) {
-  const auto mounted_chain = snapshots_.find_replaceable_chain(key);
-  if (!mounted_chain || puller_.is_node_chain(*mounted_chain)) return {};
-  RACKPOOL_ASSIGN(info, snapshots_.get_info(key));
-  RACKPOOL_ASSIGN(top_layer, snapshots_.get_info(info.parent()));
-  const auto reference = parse_image_labels(top_layer);
-  if (!reference) return {};
-  const std::shared_future<void> pull = puller_.find_background_pull(*reference);
-  if (!pull.valid()) return {};
-  const auto container = find_pod_container(containerd_channel_, context, key);
-  if (!container || (!container->is_sandbox && container->pod_namespace == mounted_chain->tenant))
-    return {};
-  while (pull.wait_for(kCancellationPollInterval) != std::future_status::ready) {
-    if (context.IsCancelled()) return tl::unexpected(grpc::Status::CANCELLED);
-  }
-  const auto ancestor = snapshots_.find_pool_snapshot(key);
-  if (!ancestor || !puller_.is_node_chain(ancestor->second)) return {};
-  return snapshots_.replace_mounted_chain(key, ancestor->second);
-}
-
-RpcResult<api::MountList> SnapshotService::get_tenant_mounts(const Context& context,
-                                                             const std::string& key,
-                                                             bool may_wait) {
-  auto result = correct_tenant(context, key);
-  if (result && may_wait) result = apply_background_pull(context, key);
-  if (!result) {
-    spdlog::warn("cannot change the tenant of {}: {}", registry::quote_text(key),
-                 result.error().error_message());
-  }
-  return snapshots_.get_mounts(key);
+RpcResult<api::MountList> SnapshotService::get_mounts(const Context& context,
+                                                      const std::string& key) {
+  RACKPOOL_ASSIGN(snapshot, snapshots_.get_snapshot(key));
+  if (snapshot.record.info().kind() == api::COMMITTED)
+    return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + key + " is committed");
+  RACKPOOL_ASSIGN(tenants, authorizer_.authorize_mount(context, snapshot));
+  return mounter_.mount_snapshot(snapshot, tenants);
 }
 
 grpc::Status SnapshotService::Mounts(Context* context, const api::KeyRequest* request,
                                      api::MountList* response) {
-  return set_response(get_tenant_mounts(*context, request->key(), /*may_wait=*/true), response);
+  return set_response(get_mounts(*context, request->key()), response);
 }
 
 grpc::Status SnapshotService::Commit(Context*, const api::CommitRequest* request, api::Empty*) {
-  return get_grpc_status(snapshots_.commit_snapshot(*request));
+  return get_grpc_status(mounter_.check_lower_layers_were_mounted(request->key()).and_then([&] {
+    return snapshots_.commit_snapshot(*request);
+  }));
 }
 
 grpc::Status SnapshotService::Remove(Context*, const api::KeyRequest* request, api::Empty*) {
@@ -188,7 +126,9 @@ grpc::Status SnapshotService::Remove(Context*, const api::KeyRequest* request, a
 
 grpc::Status SnapshotService::Stat(Context*, const api::KeyRequest* request,
                                    api::InfoResponse* response) {
-  return set_response(snapshots_.get_info(request->key()), response->mutable_info());
+  return set_response(
+      snapshots_.get_record(request->key()).map([](const Record& record) { return record.info(); }),
+      response->mutable_info());
 }
 
 grpc::Status SnapshotService::Update(Context*, const api::UpdateRequest* request,
@@ -212,11 +152,15 @@ grpc::Status SnapshotService::List(Context*, const api::ListRequest* request,
 
 grpc::Status SnapshotService::Usage(Context*, const api::KeyRequest* request,
                                     api::DiskUsage* response) {
-  return set_response(snapshots_.measure_usage(request->key()), response);
+  const auto measure_record = [this](const Record& record) {
+    return record.is_pooled() ? api::DiskUsage()
+                              : snapshots_.get_directory().measure_data(record.id());
+  };
+  return set_response(snapshots_.get_record(request->key()).map(measure_record), response);
 }
 
 grpc::Status SnapshotService::Cleanup(Context*, const api::Empty*, api::Empty*) {
-  puller_.release_all_unused_images();
+  collector_.request_collection();
   return get_grpc_status(snapshots_.remove_unused_data());
 }
 

@@ -3,22 +3,22 @@
 // with ALREADY_EXISTS. containerd then finds that snapshot through List and skips the download.
 #pragma once
 
-#include <grpcpp/channel.h>
-
-#include "services/snapshotter/counters.h"
-#include "services/snapshotter/image_puller.h"
-#include "services/snapshotter/snapshot_store.h"
+#include "services/snapshotter/authorizer.h"
+#include "services/snapshotter/image_collector.h"
+#include "services/snapshotter/snapshot_mounter.h"
 #include "services/snapshotter/snapshots.grpc.pb.h"
 
 namespace rackpool::snapshotter {
 
 class SnapshotService final : public api::Snapshots::Service {
  public:
-  SnapshotService(SnapshotStore& snapshots, ImagePuller& puller,
-                  std::shared_ptr<grpc::Channel> containerd_channel, Counters& counters)
+  SnapshotService(SnapshotStore& snapshots, SnapshotMounter& mounter, ImagePuller& puller,
+                  Authorizer& authorizer, ImageCollector& collector, Counters& counters)
       : snapshots_(snapshots),
+        mounter_(mounter),
         puller_(puller),
-        containerd_channel_(std::move(containerd_channel)),
+        authorizer_(authorizer),
+        collector_(collector),
         counters_(counters) {}
 
  private:
@@ -42,23 +42,15 @@ class SnapshotService final : public api::Snapshots::Service {
   RpcResult<bool> serve_layer_from_pool(const Context& context, const api::CreateRequest& request);
   bool record_fallback(const api::CreateRequest& request, FallbackReason reason,
                        std::string_view cause);
-  // Pulls the parent's image again if the node has lost its record.
   RpcResult<api::MountList> create_snapshot(const Context& context, api::Kind kind,
                                             const api::CreateRequest& request);
-  // Prepare can only assume that a snapshot is for the latest pull of its layers. This corrects the
-  // snapshot `key` if its container belongs to another.
-  RpcResult<void> correct_tenant(const Context& context, const std::string& key);
-  // If the image of the container `key` has a background pull, waits for it, and then replaces
-  // another namespace's chain with that pull's.
-  RpcResult<void> apply_background_pull(const Context& context, const std::string& key);
-  // Returns the mounts of `key` after both corrections, whose failure it only logs. `may_wait` must
-  // be false inside Prepare, where containerd holds its snapshot lock.
-  RpcResult<api::MountList> get_tenant_mounts(const Context& context, const std::string& key,
-                                              bool may_wait);
+  RpcResult<api::MountList> get_mounts(const Context& context, const std::string& key);
 
   SnapshotStore& snapshots_;
+  SnapshotMounter& mounter_;
   ImagePuller& puller_;
-  const std::shared_ptr<grpc::Channel> containerd_channel_;
+  Authorizer& authorizer_;
+  ImageCollector& collector_;
   Counters& counters_;
 };
 

@@ -207,8 +207,8 @@ std::string format_header(const ProcessLayout& node, ContainerdVersion version) 
   std::string text = concatenate(
       "/etc/containerd/config.toml for RackPool and containerd ", version.major_number, ".",
       version.minor_number, ".\n\n",
-      "Kubernetes needs all of the following settings. Without any one, a pod can read the\n"
-      "images of another tenant.\n\n"
+      "Kubernetes needs all of the following settings. The first gives RackPool each pod's\n"
+      "pull secret. The others make every start ask the registry, so that revocation works.\n\n"
       "The kubelet's configuration ('rackpool containerd-config --kubelet' prints it):\n\n",
       format_kubelet_config(node),
       "\nThe API server's flag:\n\n--enable-admission-plugins=AlwaysPullImages\n"

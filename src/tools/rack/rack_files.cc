@@ -15,6 +15,7 @@
 #include "core/pool/attached_nodes.h"
 #include "core/pool/stored_pool.h"
 #include "services/mount/layers/process_mounts.h"
+#include "services/snapshotter/state_files.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 #include "services/support/process.h"
@@ -139,9 +140,15 @@ void detach_mount(const std::string& mount_point) {
 
 // Records that cannot be read may exist.
 bool has_snapshots(const daemon::ProcessLayout& process) {
+  const fs::path directory = process.get_snapshots_directory();
+  const auto is_absent = [](const std::error_code& error) {
+    return error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory;
+  };
   std::error_code error;
-  return !fs::is_empty(process.get_snapshots_directory() / "records", error) &&
-         error != std::errc::no_such_file_or_directory && error != std::errc::not_a_directory;
+  std::ignore = fs::status(directory / snapshotter::kRecordMarkerName, error);
+  return !is_absent(error) ||
+         (!fs::is_empty(directory / snapshotter::kRecordFileDirectoryName, error) &&
+          !is_absent(error));
 }
 
 std::vector<NodeId> list_node_directories(const RackLayout& rack) {

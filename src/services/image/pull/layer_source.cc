@@ -129,6 +129,17 @@ Status LayerSource::try_credentials(const registry::Client& client, std::atomic<
   return status;
 }
 
+std::vector<std::string> list_layer_holders(const Catalog& catalog, const Digest& diff_id,
+                                            const std::string& first_tenant) {
+  std::set<std::string> other_tenants;
+  for (const RecordPointer& record : catalog.find_layer_records(diff_id)) {
+    if (record->tenant != first_tenant) other_tenants.insert(record->tenant);
+  }
+  std::vector tenants{first_tenant};
+  tenants.insert(tenants.end(), other_tenants.begin(), other_tenants.end());
+  return tenants;
+}
+
 std::vector<LayerSource> list_layer_sources(const Catalog& catalog, std::string_view tenant,
                                             const Digest& diff_id) {
   std::map<std::tuple<registry::Repository, registry::ContentDigest>, LayerSource> sources_by_blob;

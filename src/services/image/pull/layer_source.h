@@ -34,6 +34,12 @@ struct LayerSource {
       const std::stop_token& stop_token = {}) const;
 };
 
+// Returns `first_tenant`, and then each other tenant that has a record with the layer, by name.
+// Only a pull that has verified the layer writes such a record.
+[[nodiscard]] std::vector<std::string> list_layer_holders(const Catalog& catalog,
+                                                          const Digest& diff_id,
+                                                          const std::string& first_tenant);
+
 // Returns one source for each repository and blob from which `tenant` has the layer on this node.
 // Nodes with the same images return the same order, so that their fetches meet at one load lock.
 [[nodiscard]] std::vector<LayerSource> list_layer_sources(const Catalog& catalog,

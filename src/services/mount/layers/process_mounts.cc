@@ -70,31 +70,6 @@ MountEntry read_root_mount(const std::filesystem::path& process_directory) {
   return {};
 }
 
-std::vector<MountEntry> read_open_file_mounts(const std::filesystem::path& process_directory) {
-  constexpr std::size_t kMaxDescriptorCount = 1024;
-  std::set<std::string> mount_ids;
-  std::error_code error;
-  std::size_t descriptor_count = 0;
-  for (std::filesystem::directory_iterator entry(process_directory / "fd", error), end;
-       entry != end && ++descriptor_count <= kMaxDescriptorCount; entry.increment(error)) {
-    // The `fdinfo` of an anonymous inode, such as epoll's, can wait for that object's lock.
-    if (!std::filesystem::read_symlink(entry->path(), error).is_absolute()) continue;
-    std::ifstream fields(process_directory / "fdinfo" / entry->path().filename());
-    std::string name;
-    std::string value;
-    while (fields >> name >> value && name != "mnt_id:") {
-    }
-    if (fields) mount_ids.insert(value);
-  }
-  std::vector<MountEntry> mounts;
-  std::ifstream table(process_directory / "mountinfo");
-  for (std::string line; mounts.size() < mount_ids.size() && std::getline(table, line);) {
-    if (mount_ids.contains(line.substr(0, line.find(' '))))
-      mounts.push_back({.options = line.substr(line.rfind(' ') + 1)});
-  }
-  return mounts;
-}
-
 std::string read_root_location(const std::filesystem::path& process_directory) {
   std::ifstream table(process_directory / "mountinfo");
   for (std::string line, id, device, root, mount_point; std::getline(table, line);) {

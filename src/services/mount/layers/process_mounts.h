@@ -27,9 +27,6 @@ struct MountEntry {
     const std::filesystem::path& process_directory);
 // Reads the table only up to the root, which is a container's first mount.
 [[nodiscard]] MountEntry read_root_mount(const std::filesystem::path& process_directory);
-// Returns the mounts of the first 1,024 descriptors that are open files, with only `options` set.
-[[nodiscard]] std::vector<MountEntry> read_open_file_mounts(
-    const std::filesystem::path& process_directory);
 // Returns the device number of the root's file system, followed by the root's path within that.
 [[nodiscard]] std::string read_root_location(const std::filesystem::path& process_directory);
 // For each mount point that ends with `suffix`, returns the device number of the file system that

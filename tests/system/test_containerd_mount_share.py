@@ -1,9 +1,8 @@
-"""A tenant at its share of fs.mount-max affects the starts of other tenants' pods."""
+"""A tenant at its share of fs.mount-max does not affect the starts of other tenants' pods."""
 
 import subprocess
 
 import grpc
-import pytest
 
 from container_fixtures import requires_containers
 from containerd_fixtures import build_data_image, start_cluster  # noqa: F401
@@ -23,8 +22,6 @@ FILE* fopen64(const char* path, const char* mode) {
 """
 
 
-@pytest.mark.xfail(raises=grpc.RpcError,
-                   reason="A pull takes the snapshots over although its tenant cannot mount them.")
 def test_pull_beyond_the_mount_share_fails_no_other_tenants_start(cluster, tmp_path, monkeypatch):
     (tmp_path / "mount-max").write_text("40\n")
     subprocess.run(["gcc", "-shared", "-fPIC", f'-DLIMIT_PATH="{tmp_path}/mount-max"', "-xc", "-",
@@ -44,3 +41,5 @@ def test_pull_beyond_the_mount_share_fails_no_other_tenants_start(cluster, tmp_p
     except grpc.RpcError as error:
         assert "fs.mount-max" in error.details()
     assert containerd.run_container(pod, image_id, ["sha256sum", "/data"]) == expected
+    containerd.pull_image(cluster.sandbox_image, True, "bob")
+    containerd.run_pod("alice")

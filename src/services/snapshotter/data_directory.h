@@ -1,6 +1,5 @@
 // The files of the snapshots on the node's disk:
 //
-//   records/ID    a Record, replaced atomically
 //   data/ID/fs    the snapshot's own files, in overlayfs's format
 //   data/ID/work  overlayfs's work directory
 //   data/ID/links and data/ID/lower, from `link_layers`
@@ -11,25 +10,19 @@
 #include <vector>
 
 #include "rackpool/result.h"
-#include "services/snapshotter/record.pb.h"
+#include "services/snapshotter/snapshot_keys.h"
 
 namespace rackpool::snapshotter {
 
-namespace api = containerd::services::snapshots::v1;
+// Returns the entries of `directory` whose names are decimal numbers.
+[[nodiscard]] Result<std::vector<std::uint64_t>> list_numbered_entries(
+    const std::filesystem::path& directory);
 
-// Every change of a record is on disk when its call returns, because containerd's own database
-// then refers to it. Calls of `save_record` must not overlap.
-class StateDirectory {
+class DataDirectory {
  public:
-  [[nodiscard]] static Result<StateDirectory> open_directory(const std::filesystem::path& path);
-
-  [[nodiscard]] Result<std::vector<std::uint64_t>> list_record_ids() const;
-  // Returns each alias as a record of its own, and no record if the file does not exist. Fails with
-  // `corrupt` if it is damaged.
-  [[nodiscard]] Result<std::vector<Record>> load_records(std::uint64_t id) const;
-  // Replaces all records with the id of `record` by `record` and `aliases`, in one step.
-  [[nodiscard]] Status save_record(Record record, std::span<const Record> aliases) const;
-  [[nodiscard]] Status remove_record(std::uint64_t id) const;
+  // Creates `state_directory` too.
+  [[nodiscard]] static Result<DataDirectory> open_directory(
+      const std::filesystem::path& state_directory);
 
   // The root of the new files gets the owner of `parent_files`, unless that path is empty.
   [[nodiscard]] Status create_data(std::uint64_t id,
@@ -55,13 +48,11 @@ class StateDirectory {
   }
 
  private:
-  explicit StateDirectory(const std::filesystem::path& path)
-      : records_(path / "records"), data_(path / "data") {}
+  explicit DataDirectory(std::filesystem::path path) : data_(std::move(path)) {}
   [[nodiscard]] std::filesystem::path get_data_path(std::uint64_t id) const {
     return data_ / std::to_string(id);
   }
 
-  std::filesystem::path records_;
   std::filesystem::path data_;
 };
 

@@ -1,4 +1,4 @@
-#include "services/snapshotter/state_directory.h"
+#include "services/snapshotter/data_directory.h"
 
 #include <fcntl.h>
 #include <fts.h>
@@ -11,10 +11,8 @@
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
-#include "core/base/hash.h"
 #include "core/base/parallel.h"
 #include "services/support/file_replacement.h"
-#include "services/support/files.h"
 #include "services/support/process.h"
 
 namespace rackpool::snapshotter {
@@ -41,42 +39,6 @@ Status ensure_symlink(const fs::path& target, const fs::path& path) {
   if (!error) fs::create_symlink(target, path, error);
   if (!error) return {};
   return make_error(ErrorCode::io_error, concatenate("create ", path, ": ", error.message()));
-}
-
-// Returns the entries of `directory` whose names are numbers, and deletes the temporary files that
-// a crash has left.
-Result<std::vector<std::uint64_t>> list_ids(const fs::path& directory) {
-  std::vector<std::uint64_t> ids;
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    std::uint64_t id = 0;
-    std::from_chars(name.data(), name.data() + name.size(), id);
-    if (std::to_string(id) == name) ids.push_back(id);
-    if (FileReplacement::is_temporary_path(name)) ::unlink(entry->path().c_str());
-  }
-  if (error)
-    return make_error(ErrorCode::io_error, concatenate("list ", directory, ": ", error.message()));
-  return ids;
-}
-
-// A truncated or torn message can still be a valid one, with other labels or without its chain.
-std::string prepend_checksum(std::string_view fields) {
-  Record prefix;
-  prefix.set_checksum(hash_text(fields, 0));
-  return prefix.SerializeAsString().append(fields);
-}
-
-bool parse_record(const std::string& bytes, Record& record) {
-  constexpr std::size_t kChecksumFieldBytes = 9;
-  // After a downgrade, version 0.1.0 writes the outdated checksum back as the last field.
-  const bool has_checksum = bytes.starts_with(prepend_checksum({}).front());
-  const bool is_valid =
-      record.ParseFromString(bytes) &&
-      (!has_checksum || bytes == prepend_checksum(bytes.substr(kChecksumFieldBytes)));
-  record.clear_checksum();
-  return is_valid;
 }
 
 // Lists the directories and regular files at and below `root`. Returns nullopt if the walk fails.
@@ -107,54 +69,31 @@ FileDescriptor open_for_sync(const std::string& path) {
 
 }  // namespace
 
-Result<StateDirectory> StateDirectory::open_directory(const fs::path& path) {
-  StateDirectory directory(path);
-  for (const fs::path& name : {path, directory.records_, directory.data_}) {
-    RACKPOOL_TRY(create_directory(name, 0700));
+Result<std::vector<std::uint64_t>> list_numbered_entries(const fs::path& directory) {
+  std::vector<std::uint64_t> ids;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    std::uint64_t id = 0;
+    std::from_chars(name.data(), name.data() + name.size(), id);
+    if (std::to_string(id) == name) ids.push_back(id);
   }
-  RACKPOOL_TRY(sync_file(path));
-  RACKPOOL_TRY(sync_file(path.parent_path()));
+  if (error)
+    return make_error(ErrorCode::io_error, concatenate("list ", directory, ": ", error.message()));
+  return ids;
+}
+
+Result<DataDirectory> DataDirectory::open_directory(const fs::path& state_directory) {
+  DataDirectory directory(state_directory / "data");
+  RACKPOOL_TRY(create_directory(state_directory, 0700));
+  RACKPOOL_TRY(create_directory(directory.data_, 0700));
+  RACKPOOL_TRY(sync_file(state_directory));
+  RACKPOOL_TRY(sync_file(state_directory.parent_path()));
   return directory;
 }
 
-Result<std::vector<std::uint64_t>> StateDirectory::list_record_ids() const {
-  return list_ids(records_);
-}
-
-Result<std::vector<Record>> StateDirectory::load_records(std::uint64_t id) const {
-  const fs::path path = records_ / std::to_string(id);
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file && errno == ENOENT) return {};
-  if (!file) return make_system_error("open " + path.string());
-  RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
-  Record record;
-  if (!parse_record(bytes, record) || record.id() != id || !record.has_info()) {
-    return make_error(
-        ErrorCode::corrupt,
-        concatenate("the snapshot record ", path,
-                    " is damaged. Restore the file, or delete it and remove the container or "
-                    "image that has the snapshot"));
-  }
-  std::vector<Record> records(record.aliases().begin(), record.aliases().end());
-  record.clear_aliases();
-  records.push_back(std::move(record));
-  return records;
-}
-
-Status StateDirectory::save_record(Record record, std::span<const Record> aliases) const {
-  record.mutable_aliases()->Assign(aliases.begin(), aliases.end());
-  return replace_file(records_ / std::to_string(record.id()),
-                      prepend_checksum(record.SerializeAsString()), Durability::power_loss);
-}
-
-Status StateDirectory::remove_record(std::uint64_t id) const {
-  const fs::path path = records_ / std::to_string(id);
-  if (::unlink(path.c_str()) != 0 && errno != ENOENT)
-    return make_system_error("remove " + path.string());
-  return sync_file(records_);
-}
-
-Status StateDirectory::create_data(std::uint64_t id, const fs::path& parent_files) const {
+Status DataDirectory::create_data(std::uint64_t id, const fs::path& parent_files) const {
   RACKPOOL_TRY(create_directory(get_data_path(id), 0700));
   RACKPOOL_TRY(create_directory(get_files_path(id), 0755));
   RACKPOOL_TRY(create_directory(get_work_path(id), 0711));
@@ -169,7 +108,7 @@ Status StateDirectory::create_data(std::uint64_t id, const fs::path& parent_file
 
 // Each link ascends kLinkDepth levels and continues with the mapped path. From a shallower mount,
 // the ascent ends at "/". From here it ends at `root`, where that path is a link to the plain one.
-Result<std::vector<fs::path>> StateDirectory::link_layers(
+Result<std::vector<fs::path>> DataDirectory::link_layers(
     std::uint64_t id, std::span<const fs::path> plain_paths,
     std::span<const fs::path> mapped_paths) const {
   constexpr int kLinkDepth = 32;
@@ -196,7 +135,7 @@ Result<std::vector<fs::path>> StateDirectory::link_layers(
 
 // containerd holds its database's lock during a commit, so a syncfs would make every pull wait for
 // all containers' dirty data. It remains for a tree that changes or has a path beyond PATH_MAX.
-Status StateDirectory::sync_data(std::uint64_t id) const {
+Status DataDirectory::sync_data(std::uint64_t id) const {
   // Simultaneous calls share a journal commit and a flush of the disk's cache.
   constexpr std::size_t kSyncThreadCount = 32;
   if (auto paths = list_syncable_paths(get_files_path(id))) {
@@ -218,13 +157,15 @@ Status StateDirectory::sync_data(std::uint64_t id) const {
   return make_system_error("synchronise the file system of " + data_.string());
 }
 
-Result<std::vector<std::uint64_t>> StateDirectory::list_data_ids() const { return list_ids(data_); }
+Result<std::vector<std::uint64_t>> DataDirectory::list_data_ids() const {
+  return list_numbered_entries(data_);
+}
 
-Status StateDirectory::remove_data(std::uint64_t id) const {
+Status DataDirectory::remove_data(std::uint64_t id) const {
   return remove_container_files(get_data_path(id));
 }
 
-api::DiskUsage StateDirectory::measure_data(std::uint64_t id) const {
+api::DiskUsage DataDirectory::measure_data(std::uint64_t id) const {
   std::string root = get_files_path(id);
   const std::array<char*, 2> roots{root.data(), nullptr};
   const TreeWalk walk(::fts_open(roots.data(), FTS_PHYSICAL | FTS_NOCHDIR | FTS_XDEV, nullptr),

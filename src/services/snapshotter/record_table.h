@@ -1,0 +1,52 @@
+// The records of the node's snapshots, in SQLite.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "services/registry/digest.h"
+#include "services/snapshotter/record.pb.h"
+#include "services/support/database.h"
+
+namespace rackpool::snapshotter {
+
+// Between a digest and a record's field of 32 bytes.
+[[nodiscard]] std::string encode_digest(const registry::Digest& digest);
+[[nodiscard]] registry::Digest decode_digest(const std::string& bytes);
+
+struct LoadedRecords {
+  std::vector<Record> records;
+  // The rows that do not match their checksum. They stay in the table.
+  std::size_t damaged_count = 0;
+};
+
+// Thread-safe, except that calls of `write_records` must not overlap.
+class RecordTable {
+ public:
+  [[nodiscard]] static Result<RecordTable> open_table(const std::filesystem::path& state_directory);
+
+  // Logs each damaged row.
+  [[nodiscard]] Result<LoadedRecords> load_records() const;
+  // Adds or replaces `saved`, and deletes the records with the names of `deleted`, atomically.
+  [[nodiscard]] Status write_records(std::span<const Record> saved,
+                                     std::span<const Record> deleted = {}) const;
+  // Makes the writes so far survive a power loss.
+  [[nodiscard]] Status sync_records() const { return database_->sync_commits(); }
+  // Moves the log's commits to the database file, unless there were none, or one since the previous
+  // call. SQLite would take damage in the log for its end, and report nothing. One thread calls it.
+  void checkpoint_if_idle();
+
+ private:
+  RecordTable(std::filesystem::path directory, std::unique_ptr<Database> database)
+      : directory_(std::move(directory)), database_(std::move(database)) {}
+
+  [[nodiscard]] Status create_marker() const;
+
+  std::filesystem::path directory_;
+  std::unique_ptr<Database> database_;
+  // Values of Database::get_change_count.
+  std::int64_t observed_change_count_ = 0;
+  std::int64_t checkpointed_change_count_ = -1;
+};
+
+}  // namespace rackpool::snapshotter

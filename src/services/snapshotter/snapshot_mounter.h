@@ -1,0 +1,39 @@
+// Mounts the pooled layers under a snapshot, and describes the snapshot's mount for containerd.
+#pragma once
+
+#include <mutex>
+#include <span>
+
+#include "services/snapshotter/snapshot_store.h"
+
+namespace rackpool::snapshotter {
+
+// Thread-safe. It checks no access.
+class SnapshotMounter {
+ public:
+  SnapshotMounter(SnapshotStore& snapshots, mount::MountServer& mount_server)
+      : snapshots_(snapshots), mount_server_(mount_server) {}
+
+  // `snapshot` is not committed. Its pooled layers come from the tree of the first of `tenants`
+  // that can be attached.
+  [[nodiscard]] RpcResult<api::MountList> mount_snapshot(const Snapshot& snapshot,
+                                                         std::span<const std::string> tenants);
+  // Fails if containerd has unpacked the snapshot `key` while its lower layers may have been
+  // absent.
+  [[nodiscard]] RpcResult<void> check_lower_layers_were_mounted(const std::string& key);
+
+ private:
+  // Also stores the result as the `mounted_tree` of `record`.
+  RpcResult<mount::TreeKey> select_tree(const Record& record, const registry::Digest& chain_id,
+                                        std::span<const std::string> tenants);
+  // Returns the paths of the layers, topmost first, and then that of the tree's marker.
+  RpcResult<std::vector<std::filesystem::path>> mount_tree(const Record& record,
+                                                           const mount::TreeKey& tree);
+
+  SnapshotStore& snapshots_;
+  mount::MountServer& mount_server_;
+  // Serialises DataDirectory::link_layers.
+  std::mutex link_mutex_;
+};
+
+}  // namespace rackpool::snapshotter
