@@ -7,7 +7,7 @@ set(summary "One page cache and one index for a rack, in a non-coherent memory p
 set(packaging ${PROJECT_SOURCE_DIR}/packaging)
 
 # The library installs a signal handler, so dlclose must not unmap it.
-add_library(rackpool_shared SHARED $<TARGET_OBJECTS:rackpool_core>)
+add_library(rackpool_shared SHARED $<TARGET_OBJECTS:rackpool_core_objects>)
 target_link_libraries(rackpool_shared PRIVATE rackpool_core)
 target_include_directories(rackpool_shared INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_options(

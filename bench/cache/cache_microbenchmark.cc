@@ -101,8 +101,9 @@ int main(int argc, char** argv) {
     std::cerr << status.error().describe() << '\n';
     return 1;
   }
-  const Pool pool{open_local_fabric(path).value(),
-                  PoolMapping::create(PoolFile::open(path).value()).value()};
+  const Pool pool{
+      open_local_fabric(path).value(),
+      PoolMapping::create(PoolFile::open(path).value(), PoolMapping::Access::read_write).value()};
   std::memset(pool.mapping->get_device().get_address(kGeometry.get_segment_offset(SegmentId{0})), 1,
               kDataBytes);
   register_benchmarks(pool);

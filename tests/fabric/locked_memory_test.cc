@@ -26,12 +26,12 @@ TEST(LockedMemory, FenceAndRejoinAllocateNoPoolSizedMemory) {
   const TemporaryPool pool(geometry);
   ChildProcess child([&] {
     const PoolFile file = PoolFile::open(pool.get_path()).value();
-    const auto mapping = PoolMapping::create(file, PoolMapping::Access::node).value();
+    const auto mapping = PoolMapping::create(file, PoolMapping::Access::read_only).value();
     const std::int64_t max_resident_bytes = read_resident_bytes() + (64 << 20);
     if (mlockall(MCL_FUTURE) != 0) return 1;
     mapping->replace();
     if (mapping->is_intact() || read_resident_bytes() > max_resident_bytes) return 2;
-    const auto next_mapping = PoolMapping::create(file, PoolMapping::Access::node).value();
+    const auto next_mapping = PoolMapping::create(file, PoolMapping::Access::read_only).value();
     return read_resident_bytes() > max_resident_bytes ? 3 : 0;
   });
   EXPECT_EQ(child.wait_for_exit(), 0);

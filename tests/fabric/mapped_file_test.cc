@@ -16,17 +16,13 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-template <WriteMode kWriteMode>
 void run_on_mapped_file(const Geometry& geometry, const ContractBackend::Body& body) {
   const TemporaryPool pool(geometry);
-  body(*pool.open_pool(kWriteMode).value(), get_system_runtime());
+  body(*pool.open_pool().value(), get_system_runtime());
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    MappedFile, FabricContract,
-    testing::Values(ContractBackend{"mapped_file", run_on_mapped_file<WriteMode::direct>},
-                    ContractBackend{"writer_process",
-                                    run_on_mapped_file<WriteMode::writer_process>}));
+INSTANTIATE_TEST_SUITE_P(MappedFile, FabricContract,
+                         testing::Values(ContractBackend{"mapped_file", run_on_mapped_file}));
 
 class PoolFileTest : public testing::Test {
  protected:
@@ -101,7 +97,7 @@ TEST_F(PoolFileTest, RefusesATruncatedFile) {
 }
 
 TEST_F(PoolFileTest, RefusesAFileThatWasInUseWhenTheMachineRestarted) {
-  EXPECT_TRUE(pool_.open_pool().value()->attach({}));
+  const TestPort port(*pool_.open_pool().value(), runtime_, 0);
   overwrite_bytes(kBootIdOffset, "another boot");
   expect_refusal("machine restarted");
 }
@@ -151,6 +147,11 @@ TEST(PoolGeometry, RejectsAnUnaddressablePool) {
   Geometry geometry = make_test_geometry();
   geometry.segment_count = 1U << 30;
   EXPECT_TRUE(has_error(validate_geometry(geometry), ErrorCode::invalid_argument));
+}
+
+TEST(PermissionWord, HoldsTheLargestFields) {
+  const Permission permission{Incarnation{kIncarnationMask}, true, 0xff, std::uint64_t{1} << 30};
+  EXPECT_EQ(Permission::decode(permission.encode()), permission);
 }
 
 TEST(LatencyProfile, ChargesRoundTripsAndSerialisesAtomics) {

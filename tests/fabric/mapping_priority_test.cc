@@ -49,7 +49,7 @@ class MappingPriorityTest : public testing::TestWithParam<int> {
   static int get_boosted_policy() { return SCHED_RR | (GetParam() & SCHED_RESET_ON_FORK); }
 
   [[nodiscard]] std::unique_ptr<PoolMapping> map_pool() const {
-    return PoolMapping::create(file_, PoolMapping::Access::none).value();
+    return PoolMapping::create(file_, PoolMapping::Access::read_only).value();
   }
 
   // Returns the scheduling policy, without flags, at the first system call `number` of `change`.

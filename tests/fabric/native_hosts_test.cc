@@ -450,14 +450,14 @@ TEST_F(NativeHostsTest, NodeThatLeavesWithoutAPoolProcessIsReleasedAndItsHostSta
   EXPECT_TRUE(wait_until([&] { return fabric_->load_port_lines()[0].get_port().is_free(); }));
 }
 
-TEST_F(NativeHostsTest, PoolProcessReleasesOtherHostsPortsWithoutFlushingTheirSegments) {
+TEST_F(NativeHostsTest, PoolProcessReleasesOtherHostsPortsWithoutFlushingTheirMailboxes) {
   const auto server_host = make_host("survivor", 2);
   server_host->on_map = [&](const Mapping& mapping) {
-    const Geometry& geometry = fabric_->get_geometry();
-    const std::uint64_t position =
-        fabric_->get_layout().get_position(geometry.get_segment_offset(SegmentId{0}));
-    EXPECT_EQ(mprotect(mapping.for_loads + position, 2 * geometry.get_segment_bytes(), PROT_NONE),
-              0);
+    for (const NodeId node_id : {NodeId{0}, NodeId{1}}) {
+      EXPECT_EQ(mprotect(mapping.file_memory + fabric_->get_layout().get_payload_ring(node_id),
+                         ring::kPayloadRingBytes, PROT_NONE),
+                0);
+    }
   };
   const auto server = MailboxServer::start(server_host).value();
   TestPort departed(*register_host(make_host("departed", 3)), get_system_runtime(), 0);
@@ -519,21 +519,6 @@ TEST_F(NativeHostsTest, NameHasNoByteThatAnAgentInterprets) {
   PoolStatus status;
   fabric_->add_host_names(status);
   EXPECT_EQ(status.server_host, "%20a%2Cb%0Aaction=on %22$(c)%22%FF");
-}
-
-TEST_F(NativeHostsTest, ClaimOfVersionOneExcludesOtherHostsAndIsThenOverwritten) {
-  // The position and the contents that version 0.1 gives its claim.
-  const auto position =
-      static_cast<std::streamoff>(fabric_->get_layout().host_requests + 4096 + 128);
-  const std::shared_ptr<Host> holder = make_host("old", 5);
-  const MessageLine line = encode_message(holder->get_id());
-  std::fstream(pool_.get_path())
-      .seekp(position)
-      .write(reinterpret_cast<const char*>(&line), sizeof line);
-  EXPECT_THAT(MailboxServer::start(survivor_).error().message, HasSubstr("version 0.1"));
-  EXPECT_TRUE(MailboxServer::start(holder).value()->shut_down());
-  EXPECT_EQ(fabric_->load_word(position), kAllOnes);
-  EXPECT_TRUE(MailboxServer::start(survivor_));
 }
 
 }  // namespace

@@ -95,8 +95,9 @@ TEST_F(NativeStoppedFileTest, InterruptedRoundTakesEffectExactlyOnce) {
   const std::uint64_t initial_word = port.fetch_add(offset, 1);
   server_.reset();
   // The state after a kill between the log and the words.
-  const std::uint64_t ring = MailboxLayout(file_.get_geometry()).get_response(NodeId{0}, 0);
-  EXPECT_TRUE(file_.write_bytes(ring, std::vector<std::byte>(MailboxLayout::kRingBytes)));
+  const std::uint64_t responses = NativeLayout(file_.get_geometry()).response_areas;
+  EXPECT_TRUE(
+      file_.write_bytes(responses, std::vector<std::byte>(NativeLayout::kResponseAreaBytes)));
   EXPECT_TRUE(file_.write_words(offset, {&initial_word, 1}));
   EXPECT_TRUE(file_.mark_synchronised_if_unused());
 

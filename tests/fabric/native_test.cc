@@ -11,7 +11,6 @@
 #include "core/fabric/native/mailbox_server.h"
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
-#include "fabric/process_mappings.h"
 #include "fabric/temporary_pool.h"
 #include "support/wait_until.h"
 
@@ -245,28 +244,6 @@ TEST_F(NativeTest, LinkOfAnEarlierPoolReleasesNoIncarnationOfTheNewOne) {
   ASSERT_EQ(port.get_incarnation(), old_link->get_incarnation());
   old_link.reset();
   EXPECT_TRUE(port.is_attached());
-}
-
-TEST_F(NativeTest, OnlyTheRequestLinesAndTheUnsealedTailAreWritable) {
-  const auto servers = spawn_servers(1h);
-  TestPort port(*fabric_, runtime_, 2);
-  const Incarnation self = port.get_incarnation();
-  const std::uint64_t sealed_bytes = geometry_.get_segment_bytes() - kSealBytes;
-  const PoolOffset tail = port.claim_segment(3) + sealed_bytes;
-  EXPECT_TRUE(port.change_permission(3, {self, true}, {self, true, 0, sealed_bytes}));
-
-  const MailboxLayout layout(geometry_);
-  std::vector<std::uint64_t> pages;
-  for (std::uint64_t page = 0; page < layout.file_bytes; page += kSealBytes) {
-    if (count_writable_addresses(pool_.get_path(), page) != 0) pages.push_back(page);
-  }
-  const std::uint64_t ring = layout.get_request(NodeId{2}, 0);
-  std::vector<std::uint64_t> expected{layout.host_requests};
-  for (const std::uint64_t start : {layout.heartbeats, ring})
-    expected.insert(expected.end(), {start, start + 4096, start + 8192, start + 12288});
-  expected.push_back(layout.get_position(tail));
-  if (get_protection_key() != kNoProtectionKey) expected.clear();
-  EXPECT_EQ(pages, expected);
 }
 
 TEST_F(NativeTest, TruncationDetachesNodesAndIsReportedByThePoolProcess) {

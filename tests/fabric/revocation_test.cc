@@ -2,16 +2,12 @@
 #include <sched.h>
 
 #include <csignal>
-#include <latch>
 #include <list>
 #include <thread>
 
-#include "core/fabric/pool_file/pool_mapping.h"
-#include "core/fabric/sanitizers.h"
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
 #include "fabric/temporary_pool.h"
-#include "fabric/writer_processes.h"
 
 namespace rackpool {
 namespace {
@@ -24,49 +20,28 @@ Geometry make_large_rack_geometry() {
   return geometry;
 }
 
-class RevocationTest : public testing::TestWithParam<WriteMode> {
+class RevocationTest : public testing::Test {
  protected:
   static constexpr int kThreadCount = 3;
-  static constexpr std::size_t kTablePageBytes = 4096;
 
   // Adds to one control word per thread, and writes lines, until the port is detached.
   int store_until_detached() const {
-    // Threads that inherit a blocked signal must be revocable too.
-    sigset_t signals;
-    sigfillset(&signals);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    TestPort port(*pool_.open_pool(GetParam()).value(), runtime_, 1);
+    TestPort port(*pool_.open_pool().value(), runtime_, 1);
     const PoolOffset segment = port.claim_segment(0);
-    // These fill the table, and leave the revocation's signal to the storing threads.
-    std::latch registered(static_cast<std::ptrdiff_t>(idle_thread_count_));
-    std::latch finished(1);
-    std::list<std::jthread> idle_threads;
-    while (idle_threads.size() < idle_thread_count_) {
-      idle_threads.emplace_back([&] {
-        port.register_thread();
-        pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-        registered.count_down();
-        finished.wait();
-      });
-    }
-    registered.wait();
     std::list<std::jthread> threads;
     for (int index = 0; index < kThreadCount; ++index) {
       threads.emplace_back([&, index] {
         port.register_thread();
-        // With single operations, a writer process would nearly always be stopped between two.
         std::vector<WordOperation> batch(
-            GetParam() == WriteMode::direct ? 0 : 256,
-            {WordOperation::Kind::fetch_add, control_ + index * kLineBytes, 1});
+            256, {WordOperation::Kind::fetch_add, control_ + index * kLineBytes, 1});
         for (std::array<std::uint64_t, 8> line{}; line[0] != kAllOnes;) {
-          if (!batch.empty()) port.execute(batch);
+          port.execute(batch);
           line[0] = port.fetch_add(control_ + index * kLineBytes, 1);
           if (index == 0) port.write_through(segment, std::as_bytes(std::span(line)));
         }
       });
     }
     threads.clear();
-    finished.count_down();
     return port.is_attached() ? 1 : 0;
   }
 
@@ -81,8 +56,7 @@ class RevocationTest : public testing::TestWithParam<WriteMode> {
   }
 
   // Returns in how many trials a store landed after `revoke` had returned.
-  int count_late_stores(int trial_count, bool should_stop,
-                        const std::function<void(Incarnation)>& revoke) {
+  int count_late_stores(int trial_count, bool should_stop) {
     int late_count = 0;
     for (int trial = 0; trial < trial_count; ++trial) {
       const auto initial = load_written_words();
@@ -91,12 +65,11 @@ class RevocationTest : public testing::TestWithParam<WriteMode> {
         while (load_written_words()[index] < initial[index] + 100)
           std::this_thread::sleep_for(50us);
       }
-      const pid_t writer_id = read_writer_process_id(pool_.get_path(), 1);
-      if (should_stop) pause_all_threads(writer_id);
+      if (should_stop) victim.pause_process();
       const Incarnation incarnation = revoker_.load_port_word(1).incarnation;
-      revoke(incarnation);
+      revoker_.revoke_one(incarnation);
       const auto at_revocation = load_written_words();
-      if (should_stop) kill(writer_id, SIGCONT);
+      if (should_stop) victim.resume_process();
       EXPECT_EQ(victim.wait_for_exit(), 0) << "the node must resume and find itself detached";
       late_count += load_written_words() != at_revocation;
       EXPECT_TRUE(revoker_.change_permission(0, {incarnation, true}, {}));
@@ -104,105 +77,24 @@ class RevocationTest : public testing::TestWithParam<WriteMode> {
     return late_count;
   }
 
-  // Acts on the table of node 1.
-  void zero_thread_table_page(std::size_t page_index) const {
-    const auto mapping = PoolMapping::create(PoolFile::open(pool_.get_path()).value()).value();
-    auto* const table = reinterpret_cast<std::byte*>(&mapping->get_thread_table(NodeId{1}));
-    std::fill_n(table + page_index * kTablePageBytes, kTablePageBytes, std::byte{0});
-  }
-
-  std::size_t idle_thread_count_ = 0;
   const Geometry geometry_ = make_large_rack_geometry();
   const PoolOffset control_ = geometry_.get_control_offset();
   const TemporaryPool pool_{geometry_};
   Runtime& runtime_ = get_system_runtime();
-  const std::shared_ptr<Fabric> fabric_ = pool_.open_pool(GetParam()).value();
+  const std::shared_ptr<Fabric> fabric_ = pool_.open_pool().value();
   TestPort revoker_{*fabric_, runtime_, 0};
 };
 
-INSTANTIATE_TEST_SUITE_P(Modes, RevocationTest,
-                         testing::Values(WriteMode::direct, WriteMode::writer_process));
+TEST_F(RevocationTest, StoppedNodeStoresNothingLate) { EXPECT_EQ(count_late_stores(300, true), 0); }
 
-TEST_P(RevocationTest, StoppedNodeStoresNothingLate) {
-  EXPECT_EQ(count_late_stores(300, true, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
-            0);
+TEST_F(RevocationTest, RunningNodeStoresNothingLate) {
+  EXPECT_EQ(count_late_stores(300, false), 0);
 }
 
-TEST_P(RevocationTest, RunningNodeStoresNothingLate) {
-  EXPECT_EQ(count_late_stores(300, false, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
-            0);
-}
-
-TEST_P(RevocationTest, ThreadBeyondAFullThreadTableIsStopped) {
-#ifdef RACKPOOL_THREAD_SANITIZER
-  GTEST_SKIP() << "4,095 sanitized threads need too much memory";
-#endif
-  if (GetParam() != WriteMode::direct) GTEST_SKIP() << "the node's threads do not register";
-  idle_thread_count_ = ThreadTable::kSlotCount;
-  EXPECT_EQ(count_late_stores(3, true, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
-            0);
-}
-
-TEST_P(RevocationTest, LostThreadTableDelaysTheRevocationUntilTheNodeHasEnded) {
-  ChildProcess victim([&] { return store_until_detached(); });
-  for (int index = 0; index < kThreadCount; ++index) {
-    while (load_written_words()[index] == 0) std::this_thread::sleep_for(50us);
-  }
-  const pid_t writer_id = read_writer_process_id(pool_.get_path(), 1);
-  pause_all_threads(writer_id);
-  const Incarnation incarnation = revoker_.load_port_word(1).incarnation;
-  zero_thread_table_page(0);
-  TestPort(*fabric_, runtime_, 2).revoke_one(incarnation);
-  EXPECT_FALSE(revoker_.load_port_word(1).has_revoked(incarnation));
-  kill(writer_id, SIGCONT);
-  EXPECT_EQ(victim.wait_for_exit(), 0);
-  // The kernel may release the lock after the exit.
-  const PoolFile file = PoolFile::open(pool_.get_path()).value();
-  while (file.is_incarnation_locked(incarnation)) std::this_thread::sleep_for(1ms);
-  revoker_.revoke_one(incarnation);
-  EXPECT_TRUE(revoker_.load_port_word(1).has_revoked(incarnation));
-}
-
-TEST_P(RevocationTest, ThreadInALostPageOfTheThreadTableIsStopped) {
-#ifdef RACKPOOL_THREAD_SANITIZER
-  GTEST_SKIP() << "512 sanitized threads need too much memory";
-#endif
-  if (GetParam() != WriteMode::direct) GTEST_SKIP() << "the node's threads do not register";
-  idle_thread_count_ = kTablePageBytes / kWordBytes;
-  const auto revoke_after_loss = [&](Incarnation victim) {
-    zero_thread_table_page(1);
-    revoker_.revoke_one(victim);
-  };
-  EXPECT_EQ(count_late_stores(20, true, revoke_after_loss), 0);
-}
-
-// Shows that the trials can detect a late store.
-TEST_P(RevocationTest, FlagAloneLetsAStoppedNodeStoreLate) {
-  const auto mapping = PoolMapping::create(PoolFile::open(pool_.get_path()).value()).value();
-  const auto set_flag_only = [&](Incarnation victim) {
-    mapping->get_device().begin_revocation(victim);
-    mapping->get_device().finish_revocation(victim);
-  };
-  int late_count = 0;
-  for (int round = 0; round < 100 && late_count == 0; ++round) {
-    late_count += count_late_stores(20, true, set_flag_only);
-  }
-  EXPECT_GT(late_count, 0);
-}
-
-TEST_P(RevocationTest, AnotherNodeFinishesAnAbandonedRevocation) {
-  TestPort victim(*fabric_, runtime_, 1);
-  const auto mapping = PoolMapping::create(PoolFile::open(pool_.get_path()).value()).value();
-  mapping->get_device().begin_revocation(victim.get_incarnation());
-  EXPECT_FALSE(revoker_.load_port_word(1).has_revoked(victim.get_incarnation()));
-  revoker_.revoke_one(victim.get_incarnation());
-  EXPECT_TRUE(revoker_.load_port_word(1).has_revoked(victim.get_incarnation()));
-}
-
-TEST_P(RevocationTest, StoppedNodeKeepsItsPortAndDeadNodeLosesIt) {
+TEST_F(RevocationTest, StoppedNodeKeepsItsPortAndDeadNodeLosesIt) {
   {
     const ChildProcess holder([&] {
-      const TestPort port(*pool_.open_pool(GetParam()).value(), runtime_, 1);
+      const TestPort port(*pool_.open_pool().value(), runtime_, 1);
       // The kernel releases the address space of a multi-threaded process later.
       const std::jthread thread(pause);
       while (true) pause();
@@ -216,7 +108,7 @@ TEST_P(RevocationTest, StoppedNodeKeepsItsPortAndDeadNodeLosesIt) {
   EXPECT_TRUE(fabric_->attach({.node_id = NodeId{1}}));
 }
 
-TEST_P(RevocationTest, RevokesManyNodesOfOneProcessInOneBatch) {
+TEST_F(RevocationTest, RevokesManyNodesOfOneProcessInOneBatch) {
   std::list<TestPort> victims;
   std::vector<Incarnation> incarnations;
   for (std::uint32_t node_id = 1; node_id <= 250; ++node_id) {
@@ -231,26 +123,24 @@ TEST_P(RevocationTest, RevokesManyNodesOfOneProcessInOneBatch) {
   EXPECT_EQ(revoker_.load_word(control_), 0U);
 }
 
-TEST_P(RevocationTest, ExitedThreadsDoNotFillTheThreadTable) {
-  for (std::size_t index = 0; index < ThreadTable::kSlotCount + 100; ++index) {
-    std::jthread([&] { revoker_.register_thread(); }).join();
-  }
-  EXPECT_TRUE(revoker_.is_attached());
-}
-
-TEST_P(RevocationTest, RefusesANodeInAnotherPidNamespace) {
-  constexpr int kNoPermission = 77;
+TEST_F(RevocationTest, RevokesANodeInAnotherPidNamespace) {
   ChildProcess outer([&] {
-    if (unshare(CLONE_NEWPID) != 0) return kNoPermission;
+    if (unshare(CLONE_NEWPID) != 0) return 1;
     return ChildProcess([&] {
-             const auto link = pool_.open_pool(GetParam()).value()->attach({.node_id = NodeId{1}});
-             return has_error(link, ErrorCode::access_denied) ? 0 : 1;
+             const TestPort port(*pool_.open_pool().value(), runtime_, 1);
+             while (port.fetch_add(control_, 1) != kAllOnes) {
+             }
+             return 0;
            })
         .wait_for_exit();
   });
-  const int exit_code = outer.wait_for_exit();
-  if (exit_code == kNoPermission) GTEST_SKIP() << "creating a pid namespace needs CAP_SYS_ADMIN";
-  EXPECT_EQ(exit_code, 0);
+  if (ChildProcess([] { return unshare(CLONE_NEWPID); }).wait_for_exit() != 0)
+    GTEST_SKIP() << "creating a pid namespace needs CAP_SYS_ADMIN";
+  while (revoker_.load_word(control_) == 0) std::this_thread::sleep_for(1ms);
+  revoker_.revoke_one(revoker_.load_port_word(1).incarnation);
+  const std::uint64_t count = revoker_.load_word(control_);
+  EXPECT_EQ(outer.wait_for_exit(), 0);
+  EXPECT_EQ(revoker_.load_word(control_), count);
 }
 
 }  // namespace

@@ -51,9 +51,8 @@ TEST_F(StoppedFileCommandsTest, CutOfAKilledNodeKeepsTheChecksumValid) {
   });
   ASSERT_EQ(victim.wait_for_exit(), -1);
   const PoolFile file = PoolFile::open(path_).value();
-  // The node's writer process, if it has one, exits after the node.
+  // The executor exits after the node.
   ASSERT_TRUE(wait_until([&] { return !file.has_writer(); }));
-  ASSERT_TRUE(file.mark_synchronised_if_unused());
   EXPECT_TRUE(open_local_fabric(path_).value()->inject_fault(NodeId{0}, LinkFault::cut, {}));
   EXPECT_FALSE(has_in_use_mark());
   EXPECT_TRUE(verify_copy());

@@ -4,14 +4,10 @@
 
 #include <filesystem>
 
-#include "core/fabric/mapped/mapped_fabric.h"
+#include "core/fabric/transport/file/file_fabric.h"
 #include "support/temporary_directory.h"
 
 namespace rackpool {
-
-inline void PrintTo(WriteMode write_mode, std::ostream* stream) {
-  *stream << (write_mode == WriteMode::direct ? "direct" : "writer_process");
-}
 
 // A rack directory with a pool file, removed on destruction.
 class TemporaryPool {
@@ -27,9 +23,6 @@ class TemporaryPool {
   [[nodiscard]] std::filesystem::path get_path() const { return get_directory() / "pool"; }
   [[nodiscard]] Result<std::shared_ptr<Fabric>> open_pool() const {
     return open_fabric({.rack_directory = get_directory()});
-  }
-  [[nodiscard]] Result<std::shared_ptr<Fabric>> open_pool(WriteMode write_mode) const {
-    return open_mapped_fabric(PoolFile::open(get_path()).value(), nullptr, write_mode);
   }
 
  private:

@@ -29,13 +29,11 @@ PoolService& get_service() {
 // Resets the pool, and returns a bystander that owns segment 0.
 Incarnation reset_pool(PoolService& service) {
   const Device& device = service.get_device();
-  // The progress counter stays, because the service refuses a stale pool.
+  // The last words of the port lines stay, because the service refuses a stale pool.
   std::byte* const permissions = device.get_address(kGeometry.get_permission_offset(SegmentId{0}));
-  std::fill(device.get_address(PoolOffset{0}), permissions - sizeof(PoolProgress), std::byte{0});
+  std::fill(device.get_address(PoolOffset{0}), permissions - sizeof(PortLine::unused),
+            std::byte{0});
   std::fill(permissions, device.get_address(kGeometry.get_end_offset()), std::byte{0});
-  for (const NodeId node_id : {NodeId{0}, NodeId{1}}) {
-    service.get_mapping().get_fault_state(node_id).word.store(0);
-  }
   const Incarnation bystander = service.attach(NodeId{1}, 0, Incarnation::none).value();
   device.get_word(kGeometry.get_permission_offset(SegmentId{0}))
       .store(Permission{bystander, true}.encode());

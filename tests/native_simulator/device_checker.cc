@@ -16,6 +16,7 @@ void DeviceChecker::check_landing(Incarnation writer, std::uint64_t position,
   const std::uint64_t control = layout_.get_position(geometry_.get_control_offset());
   if (position < control) return;
   const PoolOffset offset{position - layout_.address_space};
+  if (offset >= geometry_.get_segment_offset(SegmentId{0})) return check_line_word(offset);
   if (position > control) {
     return check_slot_word(slots_.at((position - control - kLineBytes) / WriterSlot::kBytes),
                            offset, value);
@@ -31,14 +32,21 @@ void DeviceChecker::check_node_store(Incarnation writer, std::uint64_t position)
     recorder_.report_violation("quarantine", "a store of ", format_incarnation(writer),
                                " landed after its quarantine, at ", format_hex(position));
   }
-  const std::uint64_t first = layout_.get_position(geometry_.get_segment_offset(SegmentId{0}));
-  if (position < first) return;
+}
+
+void DeviceChecker::check_line_word(PoolOffset offset) const {
   const std::uint64_t segment_bytes = geometry_.get_segment_bytes();
-  const auto permission = Permission::decode(
-      get_word(geometry_.get_permission_offset(SegmentId((position - first) / segment_bytes))));
-  if (position % segment_bytes < permission.get_read_only_bytes(writer, segment_bytes)) {
-    recorder_.report_violation("fault_box", "a store of ", format_incarnation(writer),
-                               " landed outside its unsealed tails, at ", format_hex(position));
+  const auto segment =
+      static_cast<SegmentId>((offset - geometry_.get_segment_offset(SegmentId{0})) / segment_bytes);
+  const auto permission = Permission::decode(get_word(geometry_.get_permission_offset(segment)));
+  if (to_integer(offset) % segment_bytes <
+      permission.get_read_only_bytes(permission.owner, segment_bytes)) {
+    recorder_.report_violation("fault_box", "a line landed outside every unsealed tail, at ",
+                               format_hex(to_integer(offset)));
+  }
+  if (get_port(get_node_id(permission.owner)).has_revoked(permission.owner)) {
+    recorder_.report_violation("fencing", "a line of ", format_incarnation(permission.owner),
+                               " landed after its revocation");
   }
 }
 
@@ -49,8 +57,7 @@ void DeviceChecker::check_slot_word(const WriterSlot& slot, PoolOffset offset,
     recorder_.report_violation("fencing", "an atomic of ", writer, " landed after its revocation");
   }
   if (offset == slot.pointer) {
-    for (std::uint64_t position = 0; position < kLineBytes && !has_wild_stores_;
-         position += kWordBytes) {
+    for (std::uint64_t position = 0; position < kLineBytes; position += kWordBytes) {
       if (get_word(PoolOffset{value} + position) == slot.published_word) continue;
       recorder_.report_violation("ordering", writer, " published a line before it had landed");
     }

@@ -27,13 +27,8 @@ class DeviceChecker {
   // One shared counter precedes the slots.
   static constexpr std::uint64_t kControlBytes = kLineBytes + kMaxSlotCount * WriterSlot::kBytes;
 
-  DeviceChecker(Recorder& recorder, const IncoherentMemory& memory, const Geometry& geometry,
-                bool has_wild_stores)
-      : recorder_(recorder),
-        memory_(memory),
-        geometry_(geometry),
-        layout_(geometry),
-        has_wild_stores_(has_wild_stores) {}
+  DeviceChecker(Recorder& recorder, const IncoherentMemory& memory, const Geometry& geometry)
+      : recorder_(recorder), memory_(memory), geometry_(geometry), layout_(geometry) {}
 
   // Returns null if none is left.
   [[nodiscard]] WriterSlot* allocate_slot(Incarnation incarnation);
@@ -49,13 +44,13 @@ class DeviceChecker {
 
  private:
   void check_node_store(Incarnation writer, std::uint64_t position) const;
+  void check_line_word(PoolOffset offset) const;
   void check_slot_word(const WriterSlot& slot, PoolOffset offset, std::uint64_t value) const;
 
   Recorder& recorder_;
   const IncoherentMemory& memory_;
   Geometry geometry_;
-  native::MailboxLayout layout_;
-  bool has_wild_stores_;
+  native::NativeLayout layout_;
   std::deque<WriterSlot> slots_;
 };
 

@@ -191,8 +191,7 @@ class NativeRack {
   }
 
   [[nodiscard]] std::size_t get_port_host(NodeId node_id) const {
-    return device_.get_word(Geometry::get_port_offset(node_id) +
-                            offsetof(native::PortLine, host.machine)) -
+    return device_.get_word(Geometry::get_port_offset(node_id) + offsetof(PortLine, host.machine)) -
            1;
   }
 
@@ -295,7 +294,7 @@ class NativeRack {
       scheduler_,          recorder_,
       kGeometry,           kHostCount,
       random_.draw_bits(), [this](auto... arguments) { device_.check_landing(arguments...); }};
-  DeviceChecker device_{recorder_, memory_, kGeometry, has_wild_stores_};
+  DeviceChecker device_{recorder_, memory_, kGeometry};
   WorkloadContext workload_{recorder_, random_, device_,
                             has_node_faults_ ? random_.draw_from<std::uint64_t>({2, 5, 20}) : 0,
                             !has_node_faults_};

@@ -131,8 +131,16 @@ class NodeThread {
                             random_.draw_below(kSealBytes / kLineBytes) * kLineBytes;
     std::array<std::uint64_t, kWordsPerLine> words{};
     words.fill(slot_.published_word = random_.draw_bits());
-    port_.store_and_flush({{LineWrite{line, std::as_bytes(std::span(words))}}});
+    // The repetitions fill the payload ring, and the load leaves an old copy in this host's cache.
+    const std::vector writes(random_.draw_from({1, 1, 6}),
+                             LineWrite{line, std::as_bytes(std::span(words))});
+    std::array<std::uint64_t, kWordsPerLine> loaded{};
+    port_.load(line, std::as_writable_bytes(std::span(loaded)));
+    port_.store_and_flush(writes);
     port_.barrier();
+    port_.load(line, std::as_writable_bytes(std::span(loaded)));
+    if (loaded != words && port_.is_attached())
+      report_violation("visibility", "did not load its own store");
     std::ignore =
         port_.compare_exchange(slot_.pointer, device_.get_word(slot_.pointer), to_integer(line));
   }

@@ -17,7 +17,7 @@ void UnattendedHosts::run_fencer(std::size_t index, const std::shared_ptr<native
                              .grace_period = 12 * timeout_,
                              .agent_timeout = 3 * timeout_,
                              .run_agent = std::bind_front(&UnattendedHosts::run_agent, this, index),
-                             .has_pins = [](const native::HostId&, NodeId) { return false; }});
+                             .has_pins = [](const HostId&, NodeId) { return false; }});
   while (!has_ended_) {
     std::ignore = fencer.poll_hosts();
     ++hosts_[index].poll_count;

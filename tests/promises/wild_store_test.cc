@@ -7,7 +7,6 @@
 #include <random>
 #include <set>
 
-#include "core/fabric/protection_key.h"
 #include "core/node/access.h"
 #include "promises/pool_memory.h"
 #include "promises/rack_test.h"
@@ -278,13 +277,7 @@ TEST_P(ControlWordTest, ControlStoresAreBlocked) {
   EXPECT_EQ(get_or_throw(inspector_->check()).problem_count, 0);
 }
 
-// Only a `file` pool without protection keys has checksums of its control words.
-class DamagedControlWordTest : public ControlWordTest {
- protected:
-  void SetUp() override {
-    if (get_protection_key() != kNoProtectionKey) GTEST_SKIP() << "protection keys are available";
-  }
-};
+class DamagedControlWordTest : public ControlWordTest {};
 
 TEST_P(DamagedControlWordTest, IndexStoresAreDetected) {
   store_stray_words(/*is_in_index=*/true, 500, /*is_forced=*/true);

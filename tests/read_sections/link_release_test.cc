@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core/fabric/cache/emulated_port.h"
-#include "core/fabric/mapped/mapped_fabric.h"
+#include "core/fabric/transport/file/file_fabric.h"
 #include "core/node/access.h"
 #include "core/node/member.h"
 #include "support/wait_until.h"
@@ -57,7 +57,7 @@ using LinkReleaseTest = RackFixture;
 TEST_F(LinkReleaseTest, FailedReleaseIsRepeatedAfterTheRejoin) {
   ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte}), IsOk());
   const auto fabric = std::make_shared<BusyLinkFabric>(
-      get_or_throw(open_mapped_fabric(get_or_throw(PoolFile::open(directory_ / "pool")), nullptr)));
+      get_or_throw(open_file_fabric(get_or_throw(PoolFile::open(directory_ / "pool")))));
   Node node = get_or_throw(detail::Access::join([&] { return std::shared_ptr<Fabric>(fabric); },
                                                 get_system_runtime(), {}));
   const std::shared_ptr<Member> member = detail::Access::get_member(node);

@@ -17,7 +17,7 @@
 #include "core/base/code_pages.h"
 #include "core/base/file_descriptor.h"
 #include "core/fabric/cache/emulated_port.h"
-#include "core/fabric/mapped/mapped_fabric.h"
+#include "core/fabric/transport/file/file_fabric.h"
 #include "core/node/access.h"
 #include "fabric/child_process.h"
 
@@ -111,8 +111,7 @@ TEST_F(PageFaultTest, FaultsBeforeTheFirstRenewalDoNotGrowWithTheCache) {
     std::int64_t fault_count = 0;
     const auto open_pool = [&]() -> Result<std::shared_ptr<Fabric>> {
       return std::make_shared<FaultCountingFabric>(
-          get_or_throw(
-              open_mapped_fabric(get_or_throw(PoolFile::open(directory_ / "pool")), nullptr)),
+          get_or_throw(open_file_fabric(get_or_throw(PoolFile::open(directory_ / "pool")))),
           fault_count);
     };
     const Node node = get_or_throw(

@@ -1,25 +1,14 @@
-// core/base/hash.h is not included: its inline xxHash and the dispatching one define the same
-// names.
-#include <immintrin.h>
-#include <xxh_x86dispatch.h>
-
-#include <cstdint>
-
-#include "rackpool/types.h"
+#include "core/base/hash.h"
 
 namespace rackpool {
-namespace {
 
-[[gnu::target("avx")]] void clear_upper_vector_halves() { _mm256_zeroupper(); }
-
-}  // namespace
-
+// The static libxxhash, which the executor links, has no XXH3_64bits_dispatch.
 std::uint64_t hash_long_bytes(Bytes bytes) {
-  const std::uint64_t hash = XXH3_64bits_dispatch(bytes.data(), bytes.size());
-  // libxxhash 0.8.1 returns without `vzeroupper`, which can halve the speed of the calling thread's
-  // SSE code. See journal/decisions/tcp-round-trips.md.
-  if (__builtin_cpu_supports("avx")) clear_upper_vector_halves();
-  return hash;
+  // The default of xxHash.
+  constexpr std::uintptr_t kPrefetchDistanceBytes = 384;
+  if (!__builtin_cpu_supports("avx2")) return XXH3_64bits(bytes.data(), bytes.size());
+  return hash_with_prefetch(
+      bytes, reinterpret_cast<std::uintptr_t>(bytes.data()) + kPrefetchDistanceBytes);
 }
 
 }  // namespace rackpool

@@ -58,6 +58,8 @@ inline void load_cached_bytes(const std::byte* address, MutableBytes output) {
 
 // An ordinary store, whose lines stay dirty for any time.
 inline void store_cached_lines(std::byte* address, Bytes lines) {
+  [[maybe_unused]] const IgnoredRaceScope ignored_races;
+  if (lines.size() == kLineBytes) return copy_line<16>(lines.data(), address);
   copy_lines(lines.data(), address, lines.size());
 }
 

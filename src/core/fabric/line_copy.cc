@@ -34,6 +34,16 @@ std::size_t get_vector_bytes() {
   return 16;
 }
 
+void map_pages(Bytes range) {
+  constexpr std::uint64_t kPageBytes = 4096;
+  [[maybe_unused]] const IgnoredRaceScope ignored_races;
+  const volatile std::byte* const bytes = range.data();
+  for (std::size_t position = -reinterpret_cast<std::uintptr_t>(range.data()) % kPageBytes;
+       position < range.size(); position += kPageBytes) {
+    [[maybe_unused]] const std::byte first_byte = bytes[position];
+  }
+}
+
 void copy_lines(const std::byte* source, std::byte* destination, std::size_t size) {
   [[maybe_unused]] const IgnoredRaceScope ignored_races;
   switch (get_vector_bytes()) {

@@ -19,15 +19,13 @@ namespace rackpool {
 class Port;
 class Runtime;
 
-// Access to a pool that is mapped into this process, without a call to the link.
+// Loads from a pool that is mapped into this process, without a call to the link.
 struct DirectAccess {
   // Null if the back end has no direct access.
   const Device* device = nullptr;
   // While this word is non-zero, a fault or the latency profile is active and every operation goes
   // through the link.
   const std::atomic<std::uint64_t>* fault_word = nullptr;
-  // If false, `device` may only be read, and every change goes through the link.
-  bool is_writable = false;
 };
 
 // Receives the size of each further part of a batch of reads that is complete, in their order.
@@ -81,10 +79,6 @@ class Link {
   // Detaches another node's `incarnation` if its process has certainly ended. A back end whose pool
   // process notices that needs nothing.
   virtual void detach_if_exited(Incarnation /*incarnation*/) {}
-  // See Port.
-  [[nodiscard]] virtual bool try_allocate_range(PoolRange /*range*/) { return true; }
-  // Called on each tick, so that the fabric can later recognise an older copy of the pool.
-  virtual void record_progress() {}
   // Prepares the calling thread for its first access. Repeating it is harmless.
   virtual void register_thread() {}
   // Port passes a function that lists its cache's dirty lines, without locking or switching

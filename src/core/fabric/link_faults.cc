@@ -1,6 +1,7 @@
 #include "core/fabric/link_faults.h"
 
 #include "core/base/errors.h"
+#include "core/base/running_time.h"
 
 namespace rackpool {
 namespace {
@@ -15,23 +16,16 @@ constexpr Duration kMaxSpinDuration = std::chrono::microseconds(50);
 
 }  // namespace
 
-Status FaultState::inject(const Device& device, NodeId node_id, LinkFault fault, Duration amount) {
-  RACKPOOL_TRY(apply_fault(fault, amount));
-  if (fault == LinkFault::cut) device.detach(device.load_port(node_id).incarnation);
-  return {};
-}
-
 Status FaultState::apply_fault(LinkFault fault, Duration amount) {
   switch (fault) {
     case LinkFault::stall:
-      word.fetch_or(kStalled);
+      word |= kStalled;
       return {};
     case LinkFault::cut:
-      word.fetch_or(kCut);
+      word |= kCut;
       return {};
     case LinkFault::heal:
-      // A store into a stopped pool file makes its next start verify the checksum.
-      if ((word.load() & ~kLatencyProfile) != 0) word.fetch_and(kLatencyProfile);
+      word = 0;
       return {};
     case LinkFault::delay: {
       if (amount < Duration::zero() || amount > kMaxDelay) {
@@ -39,9 +33,7 @@ Status FaultState::apply_fault(LinkFault fault, Duration amount) {
                           concatenate("delay of ", amount.count(), " ns is not between 0 and 1 h"));
       }
       const std::uint64_t delay_bits = static_cast<std::uint64_t>(amount.count()) << kDelayShift;
-      std::uint64_t current = word.load();
-      while (!word.compare_exchange_weak(current, current % (1U << kDelayShift) | delay_bits)) {
-      }
+      word = word % (1U << kDelayShift) | delay_bits;
       return {};
     }
   }
@@ -57,14 +49,15 @@ Status FaultState::check_attachable(NodeId node_id) const {
 
 bool wait_for_faults(Runtime& runtime, TimePoint arrival, Duration timeout,
                      const std::function<std::uint64_t()>& load_faults) {
-  const TimePoint start = runtime.get_time();
-  for (TimePoint now = start;; now = runtime.get_time()) {
+  RunningTime waited(runtime);
+  while (true) {
+    const TimePoint now = waited.advance();
     const FaultState faults{load_faults()};
     const Duration remaining =
         faults.is_stalled() ? kStallPollInterval : arrival + faults.get_delay() - now;
     if (faults.is_cut()) return false;
     if (remaining <= Duration::zero()) return true;
-    if (timeout > Duration::zero() && now - start >= timeout) return false;
+    if (timeout > Duration::zero() && waited.get_duration() >= timeout) return false;
     if (remaining > kMaxSpinDuration) runtime.sleep_for(std::min(remaining, kStallPollInterval));
   }
 }

@@ -1,5 +1,4 @@
-// Injected link faults and the latency profile. Both structures live in the pool file, start as
-// zeros and are shared by all processes that map it.
+// Injected link faults and the latency profile.
 #pragma once
 
 #include <array>
@@ -8,24 +7,23 @@
 #include <span>
 
 #include "core/base/runtime.h"
-#include "core/fabric/device.h"
+#include "core/fabric/operations.h"
 #include "rackpool/pool.h"
 
 namespace rackpool {
 
-// One port's faults, which outlast its incarnations. Thread-safe.
-struct alignas(kLineBytes) FaultState {
+// One port's faults, which outlast its incarnations. PortLine holds them.
+struct FaultState {
   static constexpr std::uint64_t kStalled = 1;
   static constexpr std::uint64_t kCut = 2;
-  static constexpr std::uint64_t kLatencyProfile = 4;
   static constexpr int kDelayShift = 8;
 
   // The flags, below the delay in nanoseconds. Zero means that nothing is active.
-  std::atomic<std::uint64_t> word;
+  std::uint64_t word = 0;
 
-  [[nodiscard]] bool is_stalled() const { return (word.load() & kStalled) != 0; }
-  [[nodiscard]] bool is_cut() const { return (word.load() & kCut) != 0; }
-  [[nodiscard]] Duration get_delay() const { return Duration(word.load() >> kDelayShift); }
+  [[nodiscard]] bool is_stalled() const { return (word & kStalled) != 0; }
+  [[nodiscard]] bool is_cut() const { return (word & kCut) != 0; }
+  [[nodiscard]] Duration get_delay() const { return Duration(word >> kDelayShift); }
 
   // Whether an attach must remove the delay. A new application gets any free id, so it must not
   // inherit the delay of an earlier one, which could exceed its lease.
@@ -35,11 +33,7 @@ struct alignas(kLineBytes) FaultState {
            to_integer(node_id) >= node_count;
   }
 
-  void set_latency_profile(bool is_enabled) { word.fetch_or(is_enabled ? kLatencyProfile : 0); }
   [[nodiscard]] Status apply_fault(LinkFault fault, Duration amount);
-  // Applies `fault` to this state, which is that of `node_id`, and to its port.
-  [[nodiscard]] Status inject(const Device& device, NodeId node_id, LinkFault fault,
-                              Duration amount);
   // Fails with `unavailable` while the link is cut or stalled.
   [[nodiscard]] Status check_attachable(NodeId node_id) const;
 };
@@ -51,7 +45,8 @@ struct alignas(kLineBytes) FaultState {
                                    const std::function<std::uint64_t()>& load_faults);
 
 // The latency profile's model of the device's atomic engine, which serves one atomic per line at a
-// time. Lines share a queue when their hashes collide. Thread-safe.
+// time. Lines share a queue when their hashes collide. It lies in the pool file and starts as
+// zeros. Thread-safe.
 class LineQueues {
  public:
   // Returns when a batch that is issued at `now` completes. Without the profile, that is `now`.

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "core/base/hash.h"
 #include "core/fabric/geometry.h"
 
 namespace rackpool {
@@ -27,6 +28,12 @@ struct WordOperation {
   // Set by the call: the word's previous value, or kAllOnes if the port is detached.
   std::uint64_t result = 0;
 
+  // A change of any one field changes the result. It is 0 for a load, which can damage nothing.
+  [[nodiscard]] constexpr std::uint64_t compute_checksum() const {
+    if (kind == Kind::load) return 0;
+    const std::uint64_t target = to_integer(offset) ^ std::uint64_t{to_integer(kind)} << 56;
+    return mix_bits(mix_bits(mix_bits(target) + operand) + expected);
+  }
   [[nodiscard]] bool is_atomic() const { return kind >= Kind::fetch_add; }
   // Returns the value that the operation leaves in a word that held `word`.
   [[nodiscard]] std::uint64_t apply_to(std::uint64_t word) const {

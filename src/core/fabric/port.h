@@ -51,7 +51,6 @@ class Port {
   // A thread calls this before its first access. Later calls cost one comparison.
   void register_thread();
   [[nodiscard]] Duration get_renewal_cost() const { return link_->get_renewal_cost(); }
-  void record_progress() { link_->record_progress(); }
   void reserve_lease_channel() { link_->reserve_lease_channel(); }
   // Blocks while the fabric is overloaded, for at most `timeout`. It is called outside any read
   // section: once for each call of the library, and between the attempts of a polling loop.
@@ -122,11 +121,7 @@ class Port {
   // thread may still be accessing it. One thread calls it at a time.
   [[nodiscard]] virtual bool try_release_mappings() { return link_->try_release_mappings(); }
   void detach_if_exited(Incarnation incarnation) { link_->detach_if_exited(incarnation); }
-  // A sparse pool on tmpfs allocates a page on its first load or store, and detaches the port if
-  // the file system is full. This allocates `range` of a segment in advance, or returns false.
-  [[nodiscard]] bool try_allocate_range(PoolRange range) {
-    return link_->try_allocate_range(range);
-  }
+  [[nodiscard]] static bool try_allocate_range(PoolRange /*range*/) { return true; }
 
   // Issues `count` random stores through this port, inside its fault box and, for the last quarter
   // of them, outside it. `before_line_store`, if set, gets the offset of each store into a segment.

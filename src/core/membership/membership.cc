@@ -272,7 +272,6 @@ Epoch Membership::advance_epoch(Epoch epoch, TimePoint now) {
     return epoch;
   }
   ticked_epoch_ = epoch + 1;
-  port_.record_progress();
   if (!was_ticker) {
     RACKPOOL_EVENT(ticker_taken_over);
     port_.store_word(record_offset_ + offsetof(NodeRecord, takeover_epoch), to_integer(epoch + 1));

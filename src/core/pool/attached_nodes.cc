@@ -4,12 +4,15 @@
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
-#include "core/fabric/mapped/revocation.h"
-#include "core/fabric/native/redo_log.h"
 #include "core/fabric/pool_file/pool_mapping.h"
+#include "core/fabric/pool_file/write_session.h"
+#include "core/fabric/transport/file/executor_presence.h"
+#include "core/fabric/transport/ring/mailbox.h"
+#include "core/fabric/transport/ring/redo_log.h"
 #include "core/layout/layout.h"
 #include "core/locks/grant_canary.h"
 #include "core/membership/lease_timing.h"
+#include "core/pool/pool_counters.h"
 
 namespace rackpool {
 namespace {
@@ -29,11 +32,52 @@ Result<std::vector<Incarnation>> list_mapped_incarnations(const PoolFile& file) 
   return incarnations;
 }
 
-Status detach_incarnations(const PoolFile& file, std::span<const Incarnation> incarnations) {
-  if (incarnations.empty()) return {};
-  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
-  for (const Incarnation incarnation : incarnations) mapping->get_device().detach(incarnation);
+// The caller is the file's only writer.
+Status write_detached_ports(const PoolFile& file) {
+  RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));
+  for (const Incarnation incarnation : incarnations) {
+    const std::uint64_t word = PortWord{incarnation, PortState::detached}.encode();
+    RACKPOOL_TRY(file.write_words(Geometry::get_port_offset(get_node_id(incarnation)), {&word, 1}));
+  }
   return {};
+}
+
+// Asks the file's executor to detach every mapped node. Without an executor, this process becomes
+// the file's writer, detaches them with `detach_as_writer`, and keeps the lock.
+Status detach_mapped_nodes(const PoolFile& file, const std::function<Status()>& detach_as_writer) {
+  constexpr Duration kTimeout = 10s;
+  const ring::RingLayout layout(file.get_geometry());
+  std::unique_ptr<PoolMapping> mapping;
+  Runtime& runtime = get_system_runtime();
+  for (const TimePoint deadline = runtime.get_time() + kTimeout; runtime.get_time() < deadline;
+       runtime.sleep_for(1ms)) {
+    RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));
+    if (incarnations.empty()) return {};
+    if (file.lock_as_writer()) return detach_as_writer();
+    if (!mapping) {
+      RACKPOOL_ASSIGN(new_mapping, PoolMapping::create(file, PoolMapping::Access::read_only));
+      mapping = std::move(new_mapping);
+      if (!mapping->set_writable(layout.shared_requests, ring::RingLayout::kPageBytes, true))
+        return make_system_error("cannot map the pool's request lines");
+    }
+    for (const Incarnation incarnation : incarnations) {
+      post_host_request(mapping->get_file_memory(), layout, MemoryModel(file.get_geometry()),
+                        runtime,
+                        {ring::HostRequest::Kind::detach, get_node_id(incarnation), incarnation});
+    }
+  }
+  return make_error(ErrorCode::unavailable,
+                    concatenate("the executor of pool file ", file.get_path(), " does not answer"));
+}
+
+// For a file that stays, whose checksum covers the port words.
+Status write_detached_ports_in_session(const PoolFile& file) {
+  const Result<std::unique_ptr<WriteSession>> session =
+      WriteSession::begin(file, raise_tokens_of_stopped_file);
+  // A file that is refused stays so, and its nodes must still stop.
+  if (session) RACKPOOL_TRY(ring::RedoLog::flush_to_file(file));
+  RACKPOOL_TRY(write_detached_ports(file));
+  return session ? (*session)->end() : Status{};
 }
 
 Result<bool> has_extended_lock(const PoolFile& file, const Layout& layout) {
@@ -62,22 +106,27 @@ void wait_for_extended_locks(const PoolFile& file) {
 
 // For the `file` back end. A node id does not identify a daemon, since an application can join with
 // any id.
-Result<bool> has_daemon(const PoolFile& file, std::span<const Incarnation> incarnations) {
-  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::none));
+bool has_daemon(const PoolFile& file, std::span<const Incarnation> incarnations) {
   return std::ranges::any_of(incarnations, [&](Incarnation incarnation) {
-    const pid_t process_id =
-        get_node_process_id(mapping->get_thread_table(get_node_id(incarnation)));
+    const PoolOffset offset =
+        Geometry::get_port_offset(get_node_id(incarnation)) + offsetof(PortLine, host.machine);
+    std::uint64_t process_id = 0;
     std::string process_name;
-    std::getline(std::ifstream(concatenate("/proc/", process_id, "/comm")), process_name);
+    if (file.read_words(offset, {&process_id, 1}))
+      std::getline(std::ifstream(concatenate("/proc/", process_id, "/comm")), process_name);
     return process_name == "rackpool-node";
   });
 }
 
-// The kernel may release a dead process's locks tens of milliseconds after its exit.
+// A killed process releases its locks when its last thread has exited.
 void wait_for_writers(const PoolFile& file) {
   Runtime& runtime = get_system_runtime();
   const TimePoint deadline = runtime.get_time() + 500ms;
-  while (file.has_writer() && runtime.get_time() < deadline) runtime.sleep_for(5ms);
+  do {
+    wait_for_unused_executor(file);
+    if (!file.has_writer()) return;
+    runtime.sleep_for(5ms);
+  } while (runtime.get_time() < deadline);
 }
 
 }  // namespace
@@ -85,7 +134,10 @@ void wait_for_writers(const PoolFile& file) {
 Status check_pool_is_unused(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
   wait_for_writers(file);
-  return file.check_has_no_writer();
+  RACKPOOL_TRY(file.check_has_no_writer());
+  // The nodes of a `file` pool would replace an executor that has just been killed.
+  if (file.get_geometry().is_native != 0 || !is_pool_in_use(file)) return {};
+  return make_error(ErrorCode::conflict, concatenate("pool file ", path, " is in use by nodes"));
 }
 
 AttachedNodes::AttachedNodes(const std::filesystem::path& path) {
@@ -104,8 +156,8 @@ Status AttachedNodes::fence_all_nodes() const {
   if (is_file_missing_) get_system_runtime().sleep_for(2s);
   if (!file_) return {};
   const PoolFile& file = *file_;
-  RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));
-  RACKPOOL_TRY(detach_incarnations(file, incarnations));
+  RACKPOOL_TRY(detach_mapped_nodes(file, [&] { return write_detached_ports(file); }));
+  wait_for_unused_executor(file);
   wait_for_extended_locks(file);
   return {};
 }
@@ -116,23 +168,10 @@ Status AttachedNodes::fence_remaining_applications() const {
   RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));
   Status status;
   if (!incarnations.empty()) {
-    if (file.get_geometry().is_native == 0) {
-      RACKPOOL_ASSIGN(is_used_by_daemon, has_daemon(file, incarnations));
-      if (is_used_by_daemon) return {};
-    } else if (file.has_writer()) {
+    if (file.get_geometry().is_native == 0 ? has_daemon(file, incarnations) : file.has_writer())
       return {};
-    } else if (file.verify_state() && file.verify_checksum()) {
-      // The pool process has stored a checksum that covers the port words. This marks the file as
-      // in use again, so that a new checksum is stored below.
-      status = file.lock_for_pool_process(nullptr);
-      if (has_error(status, ErrorCode::conflict)) return {};
-      if (status) status = native::RedoLog::flush_to_file(file);
-    }
-    RACKPOOL_TRY(detach_incarnations(file, incarnations));
-    // A fenced application unmaps the file once its sessions are closed, and marks it if that is
-    // later.
-    wait_for_writers(file);
-    if (status) status = file.mark_synchronised_if_unused();
+    status = detach_mapped_nodes(file, [&] { return write_detached_ports_in_session(file); });
+    wait_for_unused_executor(file);
   }
   wait_for_extended_locks(file);
   return status;

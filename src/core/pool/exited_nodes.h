@@ -4,9 +4,8 @@
 
 namespace rackpool {
 
-// A mapped node's file locks belong to its mapping, which the kernel may release some time after
-// the process has exited. Until then the file appears to have a writer. Waits for that, for up to
-// 10 s.
+// The executor of a `file` pool outlasts its last node, and then marks the file as clean. Waits for
+// that, unless the pool is still in use.
 [[nodiscard]] Status wait_for_exited_nodes(const PoolFile& file);
 
 }  // namespace rackpool

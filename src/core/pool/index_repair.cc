@@ -4,7 +4,7 @@
 #include <set>
 
 #include "core/base/errors.h"
-#include "core/fabric/mapped/mapped_fabric.h"
+#include "core/fabric/transport/file/file_fabric.h"
 #include "core/index/bucket_check.h"
 #include "core/index/index_scan.h"
 #include "core/index/object_reader.h"

@@ -5,9 +5,9 @@
 #include "core/base/errors.h"
 #include "core/base/rack_directory.h"
 #include "core/base/standard_descriptors.h"
-#include "core/fabric/mapped/mapped_fabric.h"
 #include "core/fabric/native/native_fabric.h"
 #include "core/fabric/tcp/tcp_fabric.h"
+#include "core/fabric/transport/file/file_fabric.h"
 #include "core/pool/pool_counters.h"
 #include "core/pool/pool_migration.h"
 
@@ -15,8 +15,7 @@ namespace rackpool {
 
 Result<std::shared_ptr<Fabric>> open_local_fabric(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, open_migrated_file(path));
-  if (file.get_geometry().is_native == 0)
-    return open_mapped_fabric(std::move(file), raise_tokens_of_stopped_file);
+  if (file.get_geometry().is_native == 0) return open_file_fabric(std::move(file));
   return native::open_system_host(path, raise_tokens_of_stopped_file)
       .and_then(native::NativeFabric::open);
 }

@@ -1,8 +1,8 @@
 #include "core/pool/pool_counters.h"
 
 #include "core/base/errors.h"
-#include "core/fabric/native/redo_log.h"
 #include "core/fabric/pool_file/progress_witness.h"
+#include "core/fabric/transport/ring/redo_log.h"
 #include "core/layout/node_record.h"
 #include "core/locks/grant_canary.h"
 #include "core/membership/memory_loss.h"
@@ -87,7 +87,7 @@ Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
 
 Status raise_tokens_of_stopped_file(const PoolFile& file) {
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
-  RACKPOOL_TRY(native::RedoLog::flush_to_file(file));
+  RACKPOOL_TRY(ring::RedoLog::flush_to_file(file));
   RACKPOOL_TRY(repair_port_words(file, layout));
   return raise_fencing_tokens(file, layout);
 }

@@ -46,7 +46,7 @@ Status zero_range(const PoolFile& file, std::uint64_t begin, std::uint64_t end) 
 // The links, mailboxes, locks, transactions and pins belong to processes that are gone.
 Status clear_control_words(const PoolFile& file, const Layout& layout) {
   const PoolFileLayout positions(layout.geometry);
-  RACKPOOL_TRY(zero_range(file, positions.fault_states, positions.address_space));
+  RACKPOOL_TRY(zero_range(file, positions.shared_requests, positions.address_space));
   const PoolOffset damage_log = get_damage_log_offset(layout);
   for (const auto& [begin, end] : {std::pair(damage_log, damage_log + kWordBytes),
                                    std::pair(layout.lock_grants, layout.index.offset)}) {

@@ -4,7 +4,6 @@
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
-#include "core/fabric/mapped/revocation.h"
 #include "core/fabric/pool_file/progress_witness.h"
 #include "core/layout/node_record.h"
 #include "core/membership/memory_loss.h"
@@ -12,7 +11,7 @@
 namespace rackpool {
 namespace {
 
-// For attaches through a pool process, which leave no trace in a thread table. A port has 2^25.
+// For attaches that left no other trace in the pool. A port has 2^25.
 constexpr std::uint64_t kSkippedAttachCount = 1 << 16;
 
 bool is_valid_port_word(NodeId node_id, std::uint64_t word) {
@@ -21,19 +20,6 @@ bool is_valid_port_word(NodeId node_id, std::uint64_t word) {
                        to_integer(port.incarnation) >= kMaxNodeCount &&
                        port.state != PortState::unused && port.state <= PortState::revoked &&
                        (!port.is_quarantined || port.state == PortState::revoked));
-}
-
-// Returns the count of the port's latest incarnation that mapped the file, or 0.
-Result<std::uint64_t> read_attach_count(const PoolFile& file, NodeId node_id) {
-  // A native pool keeps its mailboxes there.
-  if (file.get_geometry().is_native != 0) return 0;
-  std::uint64_t slot = 0;
-  RACKPOOL_TRY(file.read_bytes(PoolFileLayout(file.get_geometry()).thread_tables +
-                                   to_integer(node_id) * sizeof(ThreadTable) +
-                                   offsetof(ThreadTable, slots),
-                               std::as_writable_bytes(std::span(&slot, 1))));
-  const Incarnation incarnation = get_slot_incarnation(slot);
-  return get_node_id(incarnation) == node_id ? to_integer(incarnation) >> kNodeIdBits : 0;
 }
 
 Result<std::uint64_t> read_word(const PoolFile& file, PoolOffset offset) {
@@ -46,16 +32,10 @@ Result<std::uint64_t> read_word(const PoolFile& file, PoolOffset offset) {
 Result<bool> is_lineage_lost(const PoolFile& file, const Layout& layout) {
   Status status;
   const WordExecutor execute = make_file_executor(file, status);
-  bool is_used = ReplicatedCounter(layout, layout.epoch).load_stable(execute) != ReplicaValues{} ||
-                 are_all_port_words_lost(execute, layout);
+  const bool is_used =
+      ReplicatedCounter(layout, layout.epoch).load_stable(execute) != ReplicaValues{} ||
+      are_all_port_words_lost(execute, layout);
   RACKPOOL_TRY(status);
-  // A pool that was converted from format 2 can have thread tables and no lineage.
-  for (std::uint32_t id = 0; id < layout.geometry.port_count && !is_used; ++id) {
-    RACKPOOL_ASSIGN(attach_count, read_attach_count(file, NodeId{id}));
-    if (attach_count == 0) continue;
-    RACKPOOL_ASSIGN(word, read_word(file, Geometry::get_port_offset(NodeId{id})));
-    is_used = word == 0;
-  }
   RACKPOOL_ASSIGN(lineage, read_word(file, PoolProgress::get_offset(layout.geometry)));
   return is_used && lineage == 0;
 }
@@ -106,9 +86,7 @@ Status repair_port_words(const PoolFile& file, const Layout& layout) {
   for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
     std::uint64_t& word = words[id * kWordsPerLine];
     if (word != 0 && is_valid_port_word(NodeId{id}, word)) continue;
-    RACKPOOL_ASSIGN(mapped_count, read_attach_count(file, NodeId{id}));
-    const std::uint64_t attach_count =
-        std::max(mapped_count, load_minimum_attach_count(execute, layout, NodeId{id}));
+    const std::uint64_t attach_count = load_minimum_attach_count(execute, layout, NodeId{id});
     RACKPOOL_TRY(status);
     if (word == 0 && attach_count == 0 && !is_every_zero_lost) continue;
     const std::uint64_t count =

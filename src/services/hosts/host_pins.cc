@@ -26,7 +26,7 @@ std::uint64_t HostPins::load_host_token(NodeId node_id) const {
   return token != 0 ? token : fabric_->load_word(position + layout_.pin_replica_stride_bytes);
 }
 
-bool HostPins::has_pins(const native::HostId& host, NodeId node_id) const {
+bool HostPins::has_pins(const HostId& host, NodeId node_id) const {
   return load_host_token(node_id) == host.get_pin_token();
 }
 
@@ -62,7 +62,7 @@ Status HostPins::release_pins_of_fenced_hosts() const {
   if (std::ranges::none_of(fabric_->get_host_table().load_hosts(), &native::HostEntry::is_off))
     return {};
   std::vector<NodeId> node_ids;
-  const std::vector<native::PortLine> lines = fabric_->load_port_lines();
+  const std::vector<PortLine> lines = fabric_->load_port_lines();
   for (std::uint32_t id = 0; id < layout_.parameters.node_count; ++id) {
     if (lines[id].get_port().is_free() && has_pins_of_fenced_host(NodeId{id}))
       node_ids.push_back(NodeId{id});

@@ -13,7 +13,7 @@ class HostPins {
 
   [[nodiscard]] const std::shared_ptr<native::NativeFabric>& get_fabric() const { return fabric_; }
   [[nodiscard]] Duration get_lease_duration() const { return layout_.parameters.lease_duration; }
-  [[nodiscard]] bool has_pins(const native::HostId& host, NodeId node_id) const;
+  [[nodiscard]] bool has_pins(const HostId& host, NodeId node_id) const;
   // Both join the rack as the node, which keeps any successor from pinning during the release. The
   // caller of the first states that the pins' host is cut off, or that it is this host and has
   // unmounted them. It fails with `conflict` if they belong to another host that is running.

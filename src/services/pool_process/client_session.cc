@@ -77,9 +77,9 @@ bool ClientSession::is_attached() const {
 bool ClientSession::is_held_by_fault() {
   if (incarnation_ == Incarnation::none) return false;
   const PoolMapping& mapping = service_.get_mapping();
-  const FaultState& faults = mapping.get_fault_state(get_node_id(incarnation_));
-  if (faults.word.load() == 0) return false;
-  if (faults.is_cut()) service_.get_device().detach(incarnation_);
+  const FaultState faults = service_.load_faults(get_node_id(incarnation_));
+  if (faults.word == 0 && service_.get_device().get_geometry().round_trip_latency_ns == 0)
+    return false;
   if (!is_attached()) return false;
   const TimePoint now = get_system_runtime().get_time();
   if (!arrival_time_) arrival_time_ = now;
@@ -163,7 +163,9 @@ bool ClientSession::handle_request(const Frame& frame) {
       append_header(FrameType::success, 0);
       break;
     case FrameType::inject_fault: {
-      const Status status = inject_fault(read_wire_value<FaultRequest>(frame.payload));
+      const auto request = read_wire_value<FaultRequest>(frame.payload);
+      const Status status = service_.inject_fault(
+          request.node_id, static_cast<LinkFault>(request.fault), Duration(request.amount_ns));
       status ? append_header(FrameType::success, 0) : append_failure(status.error());
       break;
     }
@@ -192,7 +194,7 @@ void ClientSession::read_lines(const Frame& frame) {
   append_header(FrameType::success, total_bytes);
   for (std::size_t index = 0; index < frame.header.entry_count; ++index) {
     const auto range = read_wire_value<PoolRange>(frame.payload, index);
-    device.read_lines(incarnation_, {range.offset, output_.extend(range.size)});
+    service_.read_lines(incarnation_, {range.offset, output_.extend(range.size)});
   }
 }
 
@@ -201,7 +203,7 @@ void ClientSession::read_sparse_lines(PoolRange range) {
   thread_local ByteQueue lines;
   thread_local ByteQueue encoding;
   const MutableBytes bytes = lines.reserve(kMaxDataBytes).first(range.size);
-  service_.get_device().read_lines(incarnation_, {range.offset, bytes});
+  service_.read_lines(incarnation_, {range.offset, bytes});
   const MutableBytes space = encoding.reserve(get_max_sparse_bytes(range.size));
   const std::size_t size = encode_sparse_lines(range.offset, bytes, space);
   append_header(FrameType::success, size);
@@ -216,15 +218,6 @@ void ClientSession::write_lines(const Frame& frame) {
     data = data.subspan(range.size);
   }
   append_header(FrameType::success, 0);
-}
-
-Status ClientSession::inject_fault(const FaultRequest& request) {
-  const Device& device = service_.get_device();
-  RACKPOOL_TRY(device.check_node_id(request.node_id));
-  return service_.get_mapping()
-      .get_fault_state(request.node_id)
-      .inject(device, request.node_id, static_cast<LinkFault>(request.fault),
-              Duration(request.amount_ns));
 }
 
 void ClientSession::append_header(FrameType type, std::size_t payload_bytes,

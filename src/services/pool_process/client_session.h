@@ -50,7 +50,6 @@ class ClientSession {
   [[nodiscard]] bool handle_request(const Frame& frame);
   [[nodiscard]] bool handle_open(const Frame& frame);
   [[nodiscard]] Result<Incarnation> admit_client(const OpenRequest& request);
-  [[nodiscard]] Status inject_fault(const FaultRequest& request);
   void read_lines(const Frame& frame);
   void read_sparse_lines(PoolRange range);
   void write_lines(const Frame& frame);

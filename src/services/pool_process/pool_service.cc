@@ -25,19 +25,37 @@ PoolService::PoolService(PoolFile file, std::unique_ptr<PoolMapping> mapping)
 Result<std::unique_ptr<PoolService>> PoolService::open(const std::filesystem::path& path,
                                                        FilePreparer prepare_file) {
   RACKPOOL_ASSIGN(file, PoolFile::open(path));
-  RACKPOOL_TRY(file.lock_for_pool_process(prepare_file));
+  RACKPOOL_TRY(file.lock_as_writer());
   // A mapping of `file` itself would hold the lock until the kernel releases a killed process's
   // address space, which can be after a supervisor has started its successor.
   RACKPOOL_ASSIGN(unlocked_file, PoolFile::open(path));
   if (!unlocked_file.is_same_file(file)) {
     return make_error(ErrorCode::conflict, concatenate("pool file ", path, " is being replaced"));
   }
-  RACKPOOL_ASSIGN(mapping, PoolMapping::create(unlocked_file));
-  const Device& device = mapping->get_device();
-  for (std::uint32_t id = 0; id < device.get_geometry().port_count; ++id) {
-    device.detach(device.load_port(NodeId{id}).incarnation);
-  }
-  return std::unique_ptr<PoolService>(new PoolService(std::move(file), std::move(mapping)));
+  RACKPOOL_ASSIGN(mapping, PoolMapping::create(unlocked_file, PoolMapping::Access::read_write));
+  std::unique_ptr<PoolService> service(new PoolService(std::move(file), std::move(mapping)));
+  PoolService& self = *service;
+  // This throws if threads are exhausted, so it precedes the file's in-use mark.
+  self.storage_checker_.start("pool-storage", ThreadPriority::normal, [&self] {
+    // It records an error for the commands that report it.
+    if (self.has_session_.load()) std::ignore = self.session_->check_storage();
+    return std::chrono::seconds(1);
+  });
+  RACKPOOL_ASSIGN(session, WriteSession::begin(self.file_, prepare_file));
+  self.session_ = std::move(session);
+  self.has_session_.store(true);
+  for (std::uint32_t id = 0; id < self.file_.get_geometry().port_count; ++id)
+    self.executor_.detach(self.executor_.load_port(NodeId{id}).incarnation);
+  return service;
+}
+
+Status PoolService::persist() {
+  storage_checker_.stop();
+  return session_->end();
+}
+
+void PoolService::record_progress() {
+  if (!session_->record_progress(mapping_->get_file_memory())) mapping_->replace();
 }
 
 Status PoolService::check_pool(std::uint64_t pool_id) const {
@@ -56,27 +74,27 @@ Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_reco
                                         Incarnation predecessor, int socket) {
   const Device& device = get_device();
   RACKPOOL_TRY(device.check_node_id(node_id));
-  FaultState& faults = mapping_->get_fault_state(node_id);
-  RACKPOOL_TRY(faults.check_attachable(node_id));
-  faults.set_latency_profile(device.get_geometry().round_trip_latency_ns != 0);
   const std::scoped_lock lock(attach_mutex_);
+  FaultState faults = load_faults(node_id);
+  RACKPOOL_TRY(faults.check_attachable(node_id));
   const PortWord port = device.load_port(node_id);
   Holder& holder = holders_[to_integer(node_id)];
   if ((port.state != PortState::attached || port.incarnation == predecessor ||
        has_peer_closed(holder.socket)) &&
-      device.begin_revocation(port.incarnation)) {
+      executor_.begin_revocation(port.incarnation)) {
     finish_revocation(port.incarnation);
   }
-  RACKPOOL_ASSIGN(incarnation, device.attach(node_id, first_record_word));
+  RACKPOOL_ASSIGN(incarnation, executor_.attach(node_id, first_record_word));
   // A port word that was stored after a replacement of the mapping would hide it for ever.
   if (Status status = check_pool(0); !status) {
-    device.detach(incarnation);
+    executor_.detach(incarnation);
     return tl::unexpected(std::move(status.error()));
   }
   holder = {incarnation, socket};
   if (const Result<Layout> layout = Layout::parse(device.get_geometry());
       layout && faults.has_inherited_delay(node_id, predecessor, layout->parameters.node_count)) {
     std::ignore = faults.apply_fault(LinkFault::delay, {});
+    executor_.set_faults(node_id, faults);
   }
   // This frees the port of a silent machine after 10 s, even if no node is left to fence it.
   constexpr int kKeepaliveIdleSeconds = 3;
@@ -86,7 +104,7 @@ Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_reco
 }
 
 void PoolService::release(Incarnation incarnation) {
-  get_device().detach(incarnation);
+  executor_.detach(incarnation);
   const std::scoped_lock lock(attach_mutex_);
   Holder& holder = holders_[to_integer(get_node_id(incarnation))];
   if (holder.incarnation == incarnation) holder = {};
@@ -101,14 +119,14 @@ void PoolService::execute(Incarnation issuer, std::span<WordOperation> operation
         return operation.is_atomic() && !device.is_control_word(operation.offset);
       });
   may_change_permission ? exclusive.lock() : shared.lock();
-  for (WordOperation& operation : operations) device.execute(issuer, operation);
+  for (WordOperation& operation : operations) executor_.execute(issuer, operation);
   // Before the response, so that a file that lacks any acknowledged commit is refused.
-  if (std::ranges::any_of(operations, &WordOperation::is_atomic)) mapping_->record_progress();
+  if (std::ranges::any_of(operations, &WordOperation::is_atomic)) record_progress();
 }
 
 void PoolService::write_lines(Incarnation issuer, const LineWrite& write) {
   const std::shared_lock lock(get_port_mutex(issuer));
-  get_device().write_lines(issuer, write);
+  executor_.write_lines(issuer, write);
 }
 
 void PoolService::revoke(Incarnation issuer, Incarnation victim) {
@@ -116,16 +134,25 @@ void PoolService::revoke(Incarnation issuer, Incarnation victim) {
     // Released before the wait, because two nodes may be revoking each other.
     const std::shared_lock lock(get_port_mutex(issuer));
     if (issuer == Incarnation::none || !get_device().is_attached(issuer) ||
-        !get_device().begin_revocation(victim)) {
+        !executor_.begin_revocation(victim)) {
       return;
     }
   }
   finish_revocation(victim);
 }
 
+Status PoolService::inject_fault(NodeId node_id, LinkFault fault, Duration amount) {
+  RACKPOOL_TRY(get_device().check_node_id(node_id));
+  const std::scoped_lock lock(attach_mutex_);
+  FaultState faults = load_faults(node_id);
+  RACKPOOL_TRY(faults.apply_fault(fault, amount));
+  executor_.set_faults(node_id, faults);
+  return {};
+}
+
 void PoolService::finish_revocation(Incarnation victim) {
   const std::scoped_lock lock(get_port_mutex(victim));
-  get_device().finish_revocation(victim);
+  executor_.finish_revocation(victim);
 }
 
 }  // namespace rackpool::tcp

@@ -1,5 +1,5 @@
-// The pool device inside the pool process: the device rules over the mapped pool file, and a
-// revocation that waits for the operations that are being executed.
+// The executor of a TCP pool. Every event loop calls it, so a revocation waits for the operations
+// that are being executed.
 #pragma once
 
 #include <memory>
@@ -8,7 +8,10 @@
 #include <span>
 #include <vector>
 
+#include "core/base/worker.h"
+#include "core/fabric/executor/direct_memory.h"
 #include "core/fabric/pool_file/pool_mapping.h"
+#include "core/fabric/pool_file/write_session.h"
 
 namespace rackpool::tcp {
 
@@ -34,13 +37,17 @@ class PoolService {
   void release(Incarnation incarnation);
   void execute(Incarnation issuer, std::span<WordOperation> operations);
   void write_lines(Incarnation issuer, const LineWrite& write);
+  void read_lines(Incarnation issuer, const LineRead& read) { executor_.read_lines(issuer, read); }
   void revoke(Incarnation issuer, Incarnation victim);
+  [[nodiscard]] FaultState load_faults(NodeId node_id) { return executor_.load_faults(node_id); }
+  [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount);
 
   // Writes the pool to its file system, so that it survives a restart of the machine. No other
   // call may overlap or follow.
-  [[nodiscard]] Status persist() const { return file_.mark_synchronised(); }
-  // Raises the change count of the pool file.
-  void record_progress() { mapping_->record_progress(); }
+  [[nodiscard]] Status persist();
+  // Makes every earlier copy of the pool file stale. If the file itself is, the pool counts as
+  // lost.
+  void record_progress();
 
  private:
   struct alignas(kLineBytes) PortLock {
@@ -64,10 +71,15 @@ class PoolService {
 
   PoolFile file_;
   std::unique_ptr<PoolMapping> mapping_;
+  std::unique_ptr<WriteSession> session_;
+  std::atomic<bool> has_session_{false};
+  DirectExecutor executor_{mapping_->get_device()};
   std::vector<PortLock> port_locks_;
+  // Also held while a fault word changes.
   std::mutex attach_mutex_;
   // Guarded by `attach_mutex_`.
   std::vector<Holder> holders_;
+  Worker storage_checker_{get_system_runtime()};
 };
 
 }  // namespace rackpool::tcp

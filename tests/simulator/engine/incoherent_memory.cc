@@ -1,5 +1,7 @@
 #include "simulator/engine/incoherent_memory.h"
 
+#include <sys/mman.h>
+
 #include <set>
 
 #include "core/fabric/native/host_table.h"
@@ -27,12 +29,12 @@ class IncoherentMemory::SimulatedMapping final : public native::Mapping {
     void* const address =
         mmap(nullptr, memory.layout_.file_bytes, PROT_READ, MAP_SHARED, memory.file_.get(), 0);
     RACKPOOL_ASSERT(address != MAP_FAILED);
-    for_loads = for_stores = static_cast<std::byte*>(address);
+    file_memory = static_cast<std::byte*>(address);
     memory.mappings_.push_front(this);
   }
   ~SimulatedMapping() override {
     SimulatedMapping::close();
-    munmap(for_loads, memory.layout_.file_bytes);
+    munmap(file_memory, memory.layout_.file_bytes);
     memory.mappings_.remove(this);
   }
 
@@ -70,7 +72,7 @@ class IncoherentMemory::SimulatedHost final : public native::Host {
         runtime_(runtime) {}
 
   [[nodiscard]] const Geometry& get_geometry() const override { return memory_.geometry_; }
-  [[nodiscard]] native::HostId get_id() const override { return id_; }
+  [[nodiscard]] HostId get_id() const override { return id_; }
   [[nodiscard]] std::string get_name() const override { return std::to_string(id_.machine - 1); }
   [[nodiscard]] Runtime& get_runtime() const override { return runtime_; }
 
@@ -82,7 +84,7 @@ class IncoherentMemory::SimulatedHost final : public native::Host {
   }
   [[nodiscard]] bool is_locked(Incarnation incarnation) const override {
     return has_mapping([&](const SimulatedMapping& other) {
-      return (other.is_server ? native::kServerLock : other.incarnation) == incarnation;
+      return (other.is_server ? kServerLock : other.incarnation) == incarnation;
     });
   }
   Result<std::unique_ptr<native::Mapping>> map_pool_for_server() override {
@@ -103,7 +105,7 @@ class IncoherentMemory::SimulatedHost final : public native::Host {
 
   IncoherentMemory& memory_;
   HostState& host_;
-  native::HostId id_;
+  HostId id_;
   Process& process_;
   Runtime& runtime_;
 };
@@ -129,7 +131,7 @@ IncoherentMemory::IncoherentMemory(Scheduler& scheduler, Recorder& recorder,
 }
 
 IncoherentMemory::~IncoherentMemory() {
-  for (SimulatedMapping* mapping : mappings_) munmap(mapping->for_loads, layout_.file_bytes);
+  for (SimulatedMapping* mapping : mappings_) munmap(mapping->file_memory, layout_.file_bytes);
   munmap(words_, layout_.file_bytes);
   instance = nullptr;
 }
@@ -188,8 +190,8 @@ void IncoherentMemory::store_wild_line() {
     const std::set<std::uint64_t>& lines = mapping->writable_lines;
     if (mapping->is_closed || mapping->incarnation == Incarnation::none || lines.empty()) continue;
     const std::uint64_t line = *std::next(lines.begin(), random_.draw_below(lines.size()));
-    // A damaged ring ends its incarnation, so it is hit less often.
-    if (line * kLineBytes < layout_.address_space && random_.draw_percent(95)) continue;
+    // A damaged ring ends its incarnation, so it is seldom hit.
+    if (random_.draw_percent(80)) continue;
     RACKPOOL_TRACE(recorder_, "wild store at ", format_hex(line * kLineBytes));
     mapping->host.dirty_lines[line] = {mapping->incarnation, {random_.draw_bits()}};
   }
@@ -205,7 +207,7 @@ void IncoherentMemory::write_back_random_line() {
 
 IncoherentMemory::SimulatedMapping& IncoherentMemory::find_mapping(const std::byte* address) const {
   for (SimulatedMapping* mapping : mappings_) {
-    if (address >= mapping->for_loads && address < mapping->for_loads + layout_.file_bytes) {
+    if (address >= mapping->file_memory && address < mapping->file_memory + layout_.file_bytes) {
       return *mapping;
     }
   }
@@ -221,8 +223,8 @@ IncoherentMemory::Core& IncoherentMemory::get_core() {
 void IncoherentMemory::take_step(std::uint32_t site, const SimulatedMapping& mapping,
                                  std::uint64_t position) {
   const std::uint32_t region =
-      int{position >= layout_.server_claim} + int{position >= layout_.log} +
-      int{position >= layout_.thread_tables} + int{position >= layout_.address_space} +
+      int{position >= layout_.sleep_word} + int{position >= layout_.log} +
+      int{position >= layout_.request_areas} + int{position >= layout_.address_space} +
       int{position >= layout_.get_position(geometry_.get_control_offset())};
   scheduler_.take_step(kInstructionSite | site << 4 | region << 1 | int{mapping.is_server});
 }
@@ -276,7 +278,7 @@ void IncoherentMemory::complete_flush(HostState& host, std::uint64_t line_index,
 void IncoherentMemory::flush_line(const std::byte* address) {
   SimulatedMapping& mapping = find_mapping(address);
   if (mapping.is_closed) return;
-  const std::uint64_t line_index = (address - mapping.for_loads) / kLineBytes;
+  const std::uint64_t line_index = (address - mapping.file_memory) / kLineBytes;
   if (random_.draw_percent(25))
     return complete_flush(mapping.host, line_index, get_core().fence_time);
   get_core().pending_flushes.emplace_back(&mapping.host, line_index);
@@ -327,7 +329,7 @@ IncoherentMemory::Line IncoherentMemory::load_line(HostState& host, std::uint64_
 // The words of a range are loaded in two random groups, between which other tasks may run.
 void IncoherentMemory::load_bytes(const std::byte* address, MutableBytes output) {
   SimulatedMapping& mapping = find_mapping(address);
-  const std::uint64_t begin = address - mapping.for_loads;
+  const std::uint64_t begin = address - mapping.file_memory;
   RACKPOOL_ASSERT((begin | output.size()) % kWordBytes == 0);
   const bool is_split = output.size() > kWordBytes && random_.draw_percent(25);
   const std::uint64_t first_mask = is_split ? random_.draw_bits() : kAllOnes;
@@ -347,7 +349,7 @@ void IncoherentMemory::load_bytes(const std::byte* address, MutableBytes output)
 
 void IncoherentMemory::store_bytes(const std::byte* address, Bytes bytes, bool is_cached) {
   SimulatedMapping& mapping = find_mapping(address);
-  const std::uint64_t begin = address - mapping.for_stores;
+  const std::uint64_t begin = address - mapping.file_memory;
   take_step(3, mapping, begin);
   if (mapping.is_closed) return;
   const std::uint64_t early_percent = random_.draw_from({0, 0, 50, 100});

@@ -106,7 +106,7 @@ class IncoherentMemory {
   Scheduler& scheduler_;
   Recorder& recorder_;
   Geometry geometry_;
-  native::MailboxLayout layout_;
+  native::NativeLayout layout_;
   Random random_;
   // The chance that a load finds its line evicted. A real cache may keep a polled line for ever.
   std::uint64_t eviction_percent_ = random_.draw_from({0, 2});

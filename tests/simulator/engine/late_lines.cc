@@ -1,7 +1,7 @@
 // The parts of SimulatedPool that stand for hosts on a native device, which checks no line store.
 #include <cstring>
 
-#include "core/fabric/page_protection.h"
+#include "simulator/engine/access_change.h"
 #include "simulator/engine/simulated_link.h"
 
 namespace rackpool::simulation {

@@ -91,18 +91,18 @@ void SimulatedLink::read_lines(std::span<const LineRead> reads) {
         reads[is_reversed && index + 1 < reads.size() ? reads.size() - 2 - index : index];
     if (index > 0 && pool_.random_.draw_below(reads.size()) < 2) take_step(site | kInsideBatchSite);
     if (is_attached() && !pool_.device_.is_line_range(read.offset, read.bytes.size())) {
-      pool_.device_.read_lines(incarnation_, read);
+      pool_.executor_.read_lines(incarnation_, read);
       pool_.notify_denial(incarnation_, read.offset);
     } else if (is_attached() && read.offset < pool_.get_geometry().get_segment_offset({})) {
       read_uncached_lines(read, site);
     } else {
-      pool_.device_.read_lines(incarnation_, read);
+      pool_.executor_.read_lines(incarnation_, read);
     }
     if (!can_load()) {
       std::ranges::fill(read.bytes, std::byte{0xff});
     } else if (!is_attached()) {
       RACKPOOL_COUNT_CASE("fabric.line_loaded_after_detachment");
-      pool_.device_.read_lines(Incarnation::none, read);
+      pool_.executor_.read_lines(Incarnation::none, read);
     }
   }
   finish_round_trip(site);
@@ -171,7 +171,7 @@ void SimulatedLink::detach() {
   const bool was_attached = is_attached();
   is_latched_ = true;
   has_lost_round_trip_.store(true);
-  if (!pool_.options_.is_remote) pool_.device_.detach(incarnation_);
+  if (!pool_.options_.is_remote) pool_.executor_.detach(incarnation_);
   if (was_attached) pool_.notify_port_change(incarnation_, PortState::detached, incarnation_);
 }
 

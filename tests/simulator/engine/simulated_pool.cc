@@ -61,7 +61,7 @@ Result<std::unique_ptr<Link>> SimulatedPool::attach(const AttachOptions& options
     end_quarantine(previous);
   }
   if (is_unreachable()) return make_error(ErrorCode::unavailable, "the link is cut or stalled");
-  RACKPOOL_ASSIGN(incarnation, device_.attach(options.node_id, first_record_word));
+  RACKPOOL_ASSIGN(incarnation, executor_.attach(options.node_id, first_record_word));
   auto link = std::make_unique<SimulatedLink>(*this, incarnation, options.link_timeout);
   conditions.link = link.get();
   if (options_.is_native) hosts_[to_integer(options.node_id)].incarnation = incarnation;
@@ -73,7 +73,7 @@ Result<std::unique_ptr<Link>> SimulatedPool::attach(const AttachOptions& options
 void SimulatedPool::begin_revocation(Incarnation incarnation, Incarnation actor) {
   if (to_integer(get_node_id(incarnation)) >= ports_.size()) return;
   const PortState previous = device_.load_port(get_node_id(incarnation)).state;
-  if (device_.begin_revocation(incarnation) && previous != PortState::revoking) {
+  if (executor_.begin_revocation(incarnation) && previous != PortState::revoking) {
     notify_port_change(incarnation, PortState::revoking, actor);
   }
 }
@@ -81,7 +81,7 @@ void SimulatedPool::begin_revocation(Incarnation incarnation, Incarnation actor)
 void SimulatedPool::finish_revocation(Incarnation incarnation, Incarnation actor) {
   if (to_integer(get_node_id(incarnation)) >= ports_.size()) return;
   const PortState previous = device_.load_port(get_node_id(incarnation)).state;
-  device_.finish_revocation(incarnation);
+  if (previous == PortState::revoking) executor_.finish_revocation(incarnation);
   if (device_.load_port(get_node_id(incarnation)).state != previous) {
     if (options_.is_native) begin_quarantine(incarnation);
     notify_port_change(incarnation, PortState::revoked, actor);
@@ -103,7 +103,7 @@ void SimulatedPool::notify_denial(Incarnation issuer, PoolOffset offset) {
   notify_port_change(issuer, PortState::detached, issuer);
 }
 
-// Device checks the port and performs the operation in one step. To separate the two, the port
+// Executor checks the port and performs the operation in one step. To separate the two, the port
 // word reads as attached for the duration of `operation`.
 template <typename Operation>
 void SimulatedPool::apply_in_flight(Incarnation issuer, PoolOffset offset,
@@ -136,10 +136,10 @@ void SimulatedPool::apply_word_operation(Incarnation issuer, WordOperation& oper
   const std::uint64_t previous = load_word();
   apply_in_flight(issuer, operation.offset, [&] {
     if (options_.is_native && device_.is_permission_change(operation) &&
-        previous == operation.expected && device_.is_allowed(issuer, operation)) {
+        previous == operation.expected && executor_.is_allowed(issuer, operation)) {
       change_page_tables(issuer, operation);
     }
-    device_.execute(issuer, operation);
+    executor_.execute(issuer, operation);
   });
   const std::uint64_t current = load_word();
   RACKPOOL_TRACE(recorder_, "  ", kKindNames[to_integer(operation.kind)], " ",
@@ -165,7 +165,7 @@ void SimulatedPool::apply_line_write(Incarnation issuer, PoolOffset offset, Byte
            std::memcmp(device_.get_address(offset), line.data(), line.size()) == 0;
   };
   const bool was_stored = is_stored();
-  apply_in_flight(issuer, offset, [&] { device_.write_lines(issuer, {offset, line}); });
+  apply_in_flight(issuer, offset, [&] { executor_.write_lines(issuer, {offset, line}); });
   if (!was_stored && is_stored()) notify_line_change(issuer, offset, line);
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "core/fabric/executor/direct_memory.h"
 #include "core/fabric/link.h"
 #include "simulator/engine/random.h"
 #include "simulator/engine/recorder.h"
@@ -135,6 +136,7 @@ class SimulatedPool {
   Random random_;
   std::vector<std::uint64_t> memory_;
   Device device_;
+  DirectExecutor executor_{device_};
   LinkOptions options_;
   std::vector<PortConditions> ports_;
   std::vector<HostState> hosts_{ports_.size()};

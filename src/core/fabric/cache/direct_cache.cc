@@ -7,6 +7,14 @@
 #include "core/fabric/sanitizers.h"
 
 namespace rackpool {
+namespace {
+
+// Whether a line among `mask` is dirty or being written. The caller holds the group's lock.
+[[gnu::always_inline]] inline bool needs_write_back(const CacheChunk& chunk, std::uint64_t mask) {
+  return ((chunk.group->dirty | chunk.group->writing) & mask) != 0;
+}
+
+}  // namespace
 
 template <std::size_t kVectorBytes>
 struct DirectLoader {
@@ -48,7 +56,7 @@ struct DirectLoader {
                                                   const CachedLoad& load, std::size_t position) {
     CacheGroup& group = *chunk.group;
     const std::scoped_lock lock(group.lock);
-    if ((group.dirty | group.writing) != 0 && !cache.write_back(chunk, chunk.get_mask())) {
+    if ((group.dirty | group.writing) != 0 && needs_write_back(chunk, chunk.get_mask())) {
       return false;
     }
     ++group.generation;
@@ -221,29 +229,15 @@ bool load_with_baseline(const DirectCache& cache, std::span<const CachedLoad> lo
 
 }  // namespace
 
-DirectCache::DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation,
-                         bool is_writable)
+DirectCache::DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation)
     : storage_(storage),
-      device_(device),
       memory_(device.get_address(PoolOffset{0})),
       end_offset_(device.get_geometry().get_end_offset()),
-      incarnation_(incarnation),
-      is_writable_(is_writable),
       port_word_(device.get_word(Geometry::get_port_offset(get_node_id(incarnation)))),
       attached_word_(PortWord{incarnation, PortState::attached}.encode()),
       load_batch_(get_vector_bytes() == 64   ? load_with_avx512
                   : get_vector_bytes() == 32 ? load_with_avx2
                                              : load_with_baseline) {}
-
-bool DirectCache::write_back(const CacheChunk& chunk, std::uint64_t mask) const {
-  if ((chunk.group->writing & mask) != 0) return false;
-  if (!is_writable_) return (chunk.group->dirty & mask) == 0;
-  storage_.for_each_write(chunk, chunk.group->dirty & mask, [&](const LineWrite& write) {
-    device_.write_lines(incarnation_, write);
-  });
-  chunk.group->dirty &= ~mask;
-  return true;
-}
 
 bool DirectCache::store(PoolOffset offset, Bytes bytes) const {
   bool is_complete = true;
@@ -252,7 +246,7 @@ bool DirectCache::store(PoolOffset offset, Bytes bytes) const {
     const std::scoped_lock lock(group.lock);
     const std::uint64_t mask = chunk.get_mask();
     if (((group.dirty | group.writing) & mask) != 0 &&
-        !write_back(chunk, mask & ~chunk.select_resident(group.dirty & ~group.writing))) {
+        needs_write_back(chunk, mask & ~chunk.select_resident(group.dirty & ~group.writing))) {
       is_complete = false;
       return;
     }
@@ -266,9 +260,8 @@ bool DirectCache::store(PoolOffset offset, Bytes bytes) const {
   constexpr std::size_t kMinPrefetchDistanceBytes = 1024;
   const PoolOffset next = offset + std::max(bytes.size(), kMinPrefetchDistanceBytes);
   const std::size_t size = std::min(bytes.size(), storage_.get_frame_bytes());
-  storage_.for_each_chunk(next, size, [&](const CacheChunk& chunk, std::size_t begin) {
+  storage_.for_each_chunk(next, size, [&](const CacheChunk& chunk, std::size_t) {
     for (std::size_t position = 0; position < chunk.get_size(); position += kLineBytes) {
-      if (is_writable_) prefetch_for_store(device_.get_line_store_address(next + begin + position));
       prefetch_for_store(chunk.lines + chunk.begin + position);
     }
   });
@@ -279,7 +272,7 @@ bool DirectCache::flush(PoolOffset offset, std::uint64_t size, bool should_inval
   bool is_complete = true;
   storage_.for_each_chunk(offset, size, [&](const CacheChunk& chunk, std::size_t) {
     const std::scoped_lock lock(chunk.group->lock);
-    if (!write_back(chunk, chunk.get_mask())) is_complete = false;
+    if (needs_write_back(chunk, chunk.get_mask())) is_complete = false;
     if (should_invalidate) chunk.invalidate_clean_lines();
   });
   return is_complete;

@@ -1,5 +1,5 @@
-// The cache's hot path: fast mode on a pool that is mapped into this process. Fills and write-backs
-// are copies under the group lock, and flushes and invalidations complete at once.
+// The cache's hot path: fast mode on a pool that is mapped into this process. Fills are copies
+// under the group lock, and invalidations of clean lines complete at once.
 #pragma once
 
 #include <span>
@@ -9,13 +9,11 @@
 
 namespace rackpool {
 
-// Thread-safe. A call returns false if it met a write-back that is in flight on the link, needed
-// one although the device is not writable, or found the port detached. The caller then repeats the
-// whole operation through LinkCache.
+// Thread-safe. A call returns false if it needs or meets a write-back, or finds the port detached.
+// The caller then repeats the whole operation through LinkCache.
 class DirectCache {
  public:
-  DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation,
-              bool is_writable);
+  DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation);
 
   // Also returns false if a range lies outside the pool.
   [[nodiscard]] bool load_batch(std::span<const CachedLoad> loads) const {
@@ -31,15 +29,10 @@ class DirectCache {
   using LoadBatchFunction = bool (*)(const DirectCache&, std::span<const CachedLoad>);
 
   [[nodiscard]] bool is_attached() const { return port_word_.load() == attached_word_; }
-  // Writes back the dirty lines among `mask`. The caller holds the group's lock.
-  [[nodiscard]] bool write_back(const CacheChunk& chunk, std::uint64_t mask) const;
 
   CacheStorage& storage_;
-  const Device& device_;
   const std::byte* memory_;
   PoolOffset end_offset_;
-  Incarnation incarnation_;
-  bool is_writable_;
   std::atomic_ref<std::uint64_t> port_word_;
   std::uint64_t attached_word_;
   LoadBatchFunction load_batch_;

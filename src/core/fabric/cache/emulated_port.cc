@@ -1,7 +1,5 @@
 #include "core/fabric/cache/emulated_port.h"
 
-#include <mutex>
-
 #include "core/base/errors.h"
 #include "core/fabric/line_copy.h"
 #include "core/fabric/load_hashing.h"
@@ -33,14 +31,12 @@ EmulatedPort::EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry,
   const DirectAccess direct = get_link().get_direct_access();
   if (direct.device == nullptr) return;
   device_ = std::make_unique<Device>(*direct.device);
-  is_device_writable_ = direct.is_writable;
   fault_word_ = direct.fault_word;
   memory_ = device_->get_address(PoolOffset{0});
   port_word_ = reinterpret_cast<std::uint64_t*>(
       device_->get_address(Geometry::get_port_offset(get_node_id(get_incarnation()))));
   attached_word_ = PortWord{get_incarnation(), PortState::attached}.encode();
-  if (cache_mode == CacheMode::fast)
-    direct_cache_.emplace(storage_, *device_, get_incarnation(), is_device_writable_);
+  if (cache_mode == CacheMode::fast) direct_cache_.emplace(storage_, *device_, get_incarnation());
 }
 
 bool EmulatedPort::try_release_mappings() {
@@ -139,40 +135,13 @@ void EmulatedPort::barrier() {
 }
 
 void EmulatedPort::store_wild_line(const LineWrite& write) {
-  std::unique_lock lock(permission_mutex_, std::defer_lock);
-  if (device_ != nullptr) lock.lock();
   metered_link_.write_lines({&write, 1});
-}
-
-std::size_t EmulatedPort::execute_directly(std::span<WordOperation> operations) {
-  std::size_t count = 0;
-  for (WordOperation& operation : operations) {
-    if (operation.kind == WordOperation::Kind::store || !device_->is_control_word(operation.offset))
-      break;
-    if (operation.is_atomic() && !is_device_writable_) break;
-    const std::uint64_t previous = device_->apply_operation(operation);
-    ++count;
-    operation.result = is_mapping_attached() ? previous : kAllOnes;
-    if (operation.result == kAllOnes) break;
-  }
-  return count;
 }
 
 void EmulatedPort::execute(std::span<WordOperation> operations) {
   const MappingAccessScope scope(get_link());
-  if (can_access_mapping()) operations = operations.subspan(execute_directly(operations));
   if (operations.empty()) return;
-  // The link also changes the page tables.
-  if (device_ != nullptr && std::ranges::any_of(operations, [&](const WordOperation& operation) {
-        return device_->is_access_change(operation);
-      })) {
-    const std::scoped_lock lock(permission_mutex_);
-    return can_access_mapping() ? get_link().execute(operations)
-                                : metered_link_.execute(operations);
-  }
-  if (!can_access_mapping()) return metered_link_.execute(operations);
-  if (!is_device_writable_) return get_link().execute(operations);
-  for (WordOperation& operation : operations) device_->execute(get_incarnation(), operation);
+  can_access_mapping() ? get_link().execute(operations) : metered_link_.execute(operations);
 }
 
 std::uint64_t EmulatedPort::load_word(PoolOffset offset) {
@@ -180,25 +149,6 @@ std::uint64_t EmulatedPort::load_word(PoolOffset offset) {
   if (!can_access_mapping() || !device_->is_word(offset)) return Port::load_word(offset);
   const std::uint64_t value = device_->get_word(offset).load();
   return is_mapping_attached() ? value : kAllOnes;
-}
-
-std::uint64_t EmulatedPort::compare_exchange(PoolOffset offset, std::uint64_t expected,
-                                             std::uint64_t desired) {
-  const MappingAccessScope scope(get_link());
-  if (!is_device_writable_ || !can_access_mapping() || !device_->is_control_word(offset)) {
-    return Port::compare_exchange(offset, expected, desired);
-  }
-  device_->modify_word(offset, [&](auto word) { word.compare_exchange_strong(expected, desired); });
-  return is_mapping_attached() ? expected : kAllOnes;
-}
-
-std::uint64_t EmulatedPort::fetch_add(PoolOffset offset, std::uint64_t addend) {
-  const MappingAccessScope scope(get_link());
-  if (!is_device_writable_ || !can_access_mapping() || !device_->is_control_word(offset))
-    return Port::fetch_add(offset, addend);
-  const std::uint64_t previous =
-      device_->modify_word(offset, [&](auto word) { return word.fetch_add(addend); });
-  return is_mapping_attached() ? previous : kAllOnes;
 }
 
 void EmulatedPort::load_word_ranges(std::span<const LineRead> reads) {
@@ -258,10 +208,7 @@ void EmulatedPort::load_word_lines_through_link(std::span<const PoolOffset> line
 
 void EmulatedPort::prefetch_lines(std::span<const PoolOffset> lines) const {
   if (memory_ == nullptr) return;
-  for (const PoolOffset line : lines) {
-    const std::byte* const address = memory_ + to_integer(line);
-    is_device_writable_ ? prefetch_for_store(address) : __builtin_prefetch(address);
-  }
+  for (const PoolOffset line : lines) __builtin_prefetch(memory_ + to_integer(line));
 }
 
 void EmulatedPort::read_lines(const LineRead& read) {

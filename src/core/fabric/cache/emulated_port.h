@@ -25,10 +25,7 @@ class EmulatedPort final : public Port {
     const MappingAccessScope scope(get_link());
     return can_access_mapping();
   }
-  // Also true with a writer process, since nodes of version 0.2.0 on this machine have none.
-  [[nodiscard]] bool exposes_control_words() const override {
-    return device_ != nullptr && get_protection_key() == kNoProtectionKey;
-  }
+  [[nodiscard]] bool exposes_control_words() const override { return device_ != nullptr; }
   [[nodiscard]] FabricCounters get_counters() const override {
     return metered_link_.get_counters();
   }
@@ -45,9 +42,6 @@ class EmulatedPort final : public Port {
 
   void execute(std::span<WordOperation> operations) override;
   [[nodiscard]] std::uint64_t load_word(PoolOffset offset) override;
-  [[nodiscard]] std::uint64_t compare_exchange(PoolOffset offset, std::uint64_t expected,
-                                               std::uint64_t desired) override;
-  std::uint64_t fetch_add(PoolOffset offset, std::uint64_t addend) override;
   void load_word_ranges(std::span<const LineRead> reads) override;
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override;
   std::uint64_t load_word_after_lines(std::span<const PoolOffset> lines,
@@ -72,7 +66,7 @@ class EmulatedPort final : public Port {
     return fault_word_.load(std::memory_order_relaxed)->load(std::memory_order_relaxed) == 0 &&
            is_mapping_attached();
   }
-  // A direct access ends with this check, because revocation may replace the mapping at any time.
+  // A direct access ends with this check, because the port may be detached at any time.
   [[nodiscard]] bool is_mapping_attached() const {
     order_loads();
     return std::atomic_ref(*port_word_).load() == attached_word_;
@@ -83,9 +77,6 @@ class EmulatedPort final : public Port {
   void load_word_lines_through_link(std::span<const PoolOffset> lines,
                                     std::span<std::uint64_t> words,
                                     const LineRead* last_read = nullptr);
-  // Executes the leading loads and, if the device is writable, atomics on control words. Returns
-  // their count.
-  std::size_t execute_directly(std::span<WordOperation> operations);
   void flush_range(PoolRange range, bool should_invalidate);
 
   // The hot path reads these. Without direct access, `fault_word_` points to a non-zero constant.
@@ -95,7 +86,6 @@ class EmulatedPort final : public Port {
   const std::byte* memory_ = nullptr;
   // A copy, because its geometry is still needed after `try_release_mappings`.
   std::unique_ptr<const Device> device_;
-  bool is_device_writable_ = false;
   PoolOffset end_offset_;
   const std::atomic<bool>* loss_flag_;
   CacheStorage storage_;
@@ -103,9 +93,6 @@ class EmulatedPort final : public Port {
 
   MeteredLink metered_link_;
   LinkCache link_cache_;
-  // On a mapped pool, the permission check and the store are two steps. A wild store holds this
-  // across both, so that the node cannot release the segment between them.
-  Mutex permission_mutex_;
 };
 
 // A back end whose nodes have simulated caches.

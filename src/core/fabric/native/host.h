@@ -5,31 +5,28 @@
 #include <memory>
 
 #include "core/base/runtime.h"
-#include "core/fabric/native/messages.h"
+#include "core/fabric/native/native_layout.h"
 #include "core/fabric/pool_file/file_preparer.h"
-#include "core/fabric/protection_key.h"
+#include "core/fabric/pool_file/pool_file.h"
 
 namespace rackpool::native {
-
-// File locks with numbers that no incarnation has. A mapping for the server holds the first.
-inline constexpr Incarnation kServerLock{1};
-inline constexpr Incarnation kFencerLock{2};
 
 // A process's view of the whole pool file. Thread-safe.
 class Mapping {
  public:
   virtual ~Mapping() = default;
 
-  // Changes the page tables of `for_stores`. Returns false if the kernel refuses.
+  // Changes the page tables of whole pages that precede the address space. Returns false if the
+  // kernel refuses.
   [[nodiscard]] virtual bool set_writable(std::uint64_t position, std::uint64_t size,
                                           bool is_writable) = 0;
-  // Takes the page faults of a range of `for_stores` now, without making it writable.
+  // Takes the page faults of a range now.
   virtual void populate_range(std::uint64_t /*position*/, std::uint64_t /*size*/) {}
   // Afterwards no store through this mapping reaches the pool, loads return zeros, and the
   // mapping's file lock is free.
   virtual void close() = 0;
-  // For the pool process: makes every earlier copy of a pool file recognisable as older.
-  virtual void record_progress() {}
+  // For the pool process: see WriteSession.
+  [[nodiscard]] virtual bool record_progress() { return true; }
   // For the pool process, after its last store: lets a pool in a file survive a restart of the
   // host.
   [[nodiscard]] virtual Status persist() { return {}; }
@@ -37,11 +34,8 @@ class Mapping {
   // synchronise a pool file.
   [[nodiscard]] virtual Status prepare_handover() { return {}; }
 
-  // The addresses of the file's first byte.
-  std::byte* for_loads = nullptr;
-  std::byte* for_stores = nullptr;
-  // The key of the pages at `for_stores`.
-  int protection_key = kNoProtectionKey;
+  // The address of the file's first byte.
+  std::byte* file_memory = nullptr;
 };
 
 // Thread-safe.
@@ -65,7 +59,8 @@ class Host {
   [[nodiscard]] virtual bool is_locked(Incarnation incarnation) const = 0;
   // Whether the pool is a cleanly stopped file, which `map_pool_for_server` marks as in use.
   [[nodiscard]] virtual bool is_pool_stopped() const { return false; }
-  // Returns a writable mapping. Fails with `conflict` while a process of this host has one.
+  // Returns a writable mapping, which holds kServerLock. Fails with `conflict` while a process of
+  // this host has one.
   [[nodiscard]] virtual Result<std::unique_ptr<Mapping>> map_pool_for_server() = 0;
 };
 

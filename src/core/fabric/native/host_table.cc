@@ -57,9 +57,10 @@ const HostEntry* find_host(std::span<const HostEntry> hosts, const HostId& id) {
 
 std::vector<HostEntry> HostTable::load_hosts() const {
   std::vector<HostEntry> hosts;
-  for (std::size_t index = 0; index < MailboxLayout::kMaxHostCount; ++index) {
-    const std::byte* const address = mapping_.for_loads + layout_.get_host_record(index);
-    const std::byte* const heartbeat = mapping_.for_loads + layout_.heartbeats + index * kWordBytes;
+  for (std::size_t index = 0; index < NativeLayout::kMaxHostCount; ++index) {
+    const std::byte* const address = mapping_.file_memory + layout_.get_host_record(index);
+    const std::byte* const heartbeat =
+        mapping_.file_memory + layout_.heartbeats + index * kWordBytes;
     HostRecord record{};
     invalidate_lines([&] {
       if (!RACKPOOL_MUTANT(trust_cached_host_record)) flush_range(address, sizeof record);
@@ -158,8 +159,8 @@ Result<std::size_t> HostTable::register_host(bool is_service) {
 Result<std::size_t> HostTable::allocate_record() {
   constexpr Duration kCandidateDelay = std::chrono::microseconds(500);
   Runtime& runtime = host_.get_runtime();
-  Backoff backoff(runtime, 4 * kCandidateDelay, MailboxLayout::kMaxHostCount * kCandidateDelay);
-  for (std::size_t index = 0; index < MailboxLayout::kMaxHostCount; ++index) {
+  Backoff backoff(runtime, 4 * kCandidateDelay, NativeLayout::kMaxHostCount * kCandidateDelay);
+  for (std::size_t index = 0; index < NativeLayout::kMaxHostCount; ++index) {
     const std::uint64_t record = layout_.get_host_record(index);
     const auto is_gate_open = [&] { return load_word(record + offsetof(HostRecord, gate)) == 0; };
     const auto load_candidate = [&] { return load_word(record + offsetof(HostRecord, candidate)); };
@@ -185,7 +186,7 @@ Result<std::size_t> HostTable::allocate_record() {
     }
   }
   return make_error(ErrorCode::full, concatenate("the pool has no record left for this host: ",
-                                                 MailboxLayout::kMaxHostCount, " have used it"));
+                                                 NativeLayout::kMaxHostCount, " have used it"));
 }
 
 // The boot comes last, because it makes the record valid.
@@ -252,19 +253,18 @@ void HostTable::store_standby_heartbeat() const { store_random_word(layout_.stan
 
 std::uint64_t HostTable::load_word(std::uint64_t position) const {
   if (!RACKPOOL_MUTANT(trust_cached_host_word))
-    invalidate_range(mapping_.for_loads + position, kWordBytes);
-  return load_cached_word(mapping_.for_loads + position);
+    invalidate_range(mapping_.file_memory + position, kWordBytes);
+  return load_cached_word(mapping_.file_memory + position);
 }
 
 void HostTable::store_random_word(std::uint64_t position) const {
-  const ProtectionKeyScope scope(mapping_.protection_key);
-  stream_word(mapping_.for_stores + position, host_.get_runtime().get_random());
+  stream_word(mapping_.file_memory + position, host_.get_runtime().get_random());
   fence_stores();
 }
 
 void HostTable::store_protected_words(std::uint64_t position,
                                       std::span<const std::uint64_t> words) {
-  constexpr std::uint64_t kPageBytes = MailboxLayout::kPageBytes;
+  constexpr std::uint64_t kPageBytes = NativeLayout::kPageBytes;
   const std::uint64_t page = position / kPageBytes * kPageBytes;
   const std::scoped_lock lock(mutex_);
   // The memory may hold another pool by now.
@@ -272,9 +272,8 @@ void HostTable::store_protected_words(std::uint64_t position,
       !mapping_.set_writable(page, kPageBytes, true)) {
     return;
   }
-  const ProtectionKeyScope scope(mapping_.protection_key);
   for (std::size_t index = 0; index < words.size(); ++index) {
-    stream_word(mapping_.for_stores + position + index * kWordBytes, words[index]);
+    stream_word(mapping_.file_memory + position + index * kWordBytes, words[index]);
   }
   fence_stores();
   std::ignore = mapping_.set_writable(page, kPageBytes, false);

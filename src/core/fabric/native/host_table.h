@@ -55,7 +55,7 @@ struct alignas(kLineBytes) HostRecord {
   // Ignores case, as DNS, `pool.fence_host_map` and many fence agents do.
   [[nodiscard]] bool has_name(const std::string& encoded_name) const;
 };
-static_assert(sizeof(HostRecord) <= MailboxLayout::kHostRecordBytes);
+static_assert(sizeof(HostRecord) <= NativeLayout::kHostRecordBytes);
 
 struct HostEntry : HostRecord {
   std::size_t index;
@@ -76,7 +76,7 @@ struct Departure {
 // Thread-safe. A store is lost if the kernel refuses it, or if this host has lost the device.
 class HostTable {
  public:
-  HostTable(const Host& host, Mapping& mapping, const MailboxLayout& layout)
+  HostTable(const Host& host, Mapping& mapping, const NativeLayout& layout)
       : host_(host), mapping_(mapping), layout_(layout) {}
 
   [[nodiscard]] std::vector<HostEntry> load_hosts() const;
@@ -127,8 +127,8 @@ class HostTable {
   [[nodiscard]] std::vector<Word> load_node_words(std::uint64_t position) const {
     std::vector<Word> words(round_up(host_.get_geometry().port_count, kWordsPerLine));
     const MutableBytes bytes = std::as_writable_bytes(std::span(words));
-    invalidate_range(mapping_.for_loads + position, bytes.size());
-    load_cached_lines(mapping_.for_loads + position, bytes);
+    invalidate_range(mapping_.file_memory + position, bytes.size());
+    load_cached_lines(mapping_.file_memory + position, bytes);
     return words;
   }
   void store_node_word(std::uint64_t position, NodeId node_id, std::uint64_t word);
@@ -138,7 +138,7 @@ class HostTable {
 
   const Host& host_;
   Mapping& mapping_;
-  const MailboxLayout& layout_;
+  const NativeLayout& layout_;
   std::atomic<bool> is_registered_{false};
   // Held while a page is writable for a store.
   Mutex mutex_;

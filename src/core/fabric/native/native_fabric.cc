@@ -9,6 +9,7 @@ namespace rackpool::native {
 namespace {
 
 using namespace std::chrono_literals;
+using ring::HostRequest;
 
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kObservationTimeout = 500ms;
@@ -25,12 +26,12 @@ NativeFabric::NativeFabric(Role role, std::shared_ptr<Host> host, std::unique_pt
       host_(std::move(host)),
       mapping_(std::move(mapping)),
       layout_(host_->get_geometry()),
-      device_(mapping_->for_loads + layout_.address_space, host_->get_geometry()) {}
+      device_(mapping_->file_memory + layout_.address_space, host_->get_geometry()) {}
 
 Result<std::shared_ptr<NativeFabric>> NativeFabric::open_as(Role role, std::shared_ptr<Host> host) {
   RACKPOOL_ASSIGN(mapping, host->map_pool(Incarnation::none));
-  const MailboxLayout layout(host->get_geometry());
-  if (!mapping->set_writable(layout.host_requests, MailboxLayout::kPageBytes, true) ||
+  const NativeLayout layout(host->get_geometry());
+  if (!mapping->set_writable(layout.shared_requests, NativeLayout::kPageBytes, true) ||
       !mapping->set_writable(layout.heartbeats, layout.node_hosts - layout.heartbeats, true)) {
     return make_system_error("cannot map the pool's request lines");
   }
@@ -92,14 +93,8 @@ Result<PortLine> NativeFabric::send_request(
     RACKPOOL_TRY(check_pool());
     // A process that waits for a missing pool process has no other thread that does this.
     if (std::exchange(is_repetition, true)) host_table_.store_heartbeat(host_table_.load_hosts());
-    request.nonce = runtime.get_random();
-    {
-      const ProtectionKeyScope scope(mapping_->protection_key);
-      const std::uint64_t line_index = request.nonce % kHostRequestLineCount;
-      stream_message(mapping_->for_stores + layout_.host_requests + line_index * kLineBytes,
-                     encode_message(request));
-      fence_stores();
-    }
+    post_host_request(mapping_->file_memory, layout_, MemoryModel(get_geometry()), runtime,
+                      request);
     backoff.sleep();
     const PortLine line = load_port_line(request.node_id);
     if (is_done(line)) return line;
@@ -115,26 +110,11 @@ Status NativeFabric::send_release(Incarnation incarnation, Duration timeout) con
 }
 
 void NativeFabric::flush_incarnations(std::span<const Incarnation> incarnations) const {
-  const Geometry& geometry = get_geometry();
-  const std::uint64_t segment_bytes = geometry.get_segment_bytes();
-  const auto permission_lines = load_lines<std::array<std::uint64_t, kWordsPerLine>>(
-      geometry.get_permission_offset(SegmentId{0}),
-      round_up(geometry.segment_count, kWordsPerLine) / kWordsPerLine);
   invalidate_lines([&] {
     if (RACKPOOL_MUTANT(confirm_without_flush)) return;
-    for (std::uint32_t index = 0; index < geometry.segment_count; ++index) {
-      const auto permission =
-          Permission::decode(permission_lines[index / kWordsPerLine][index % kWordsPerLine]);
-      if (!permission.is_writable || std::ranges::count(incarnations, permission.owner) == 0)
-        continue;
-      const std::uint64_t size = permission.get_read_only_bytes(permission.owner, segment_bytes);
-      flush_range(device_.get_address(geometry.get_segment_offset(SegmentId{index}) + size),
-                  segment_bytes - size);
-    }
-    if (RACKPOOL_MUTANT(confirm_without_ring_flush)) return;
     for (const Incarnation incarnation : incarnations) {
-      flush_range(mapping_->for_loads + layout_.get_request(get_node_id(incarnation), 0),
-                  MailboxLayout::kRingBytes);
+      for (const auto& [position, size] : layout_.list_request_ranges(get_node_id(incarnation)))
+        flush_range(mapping_->file_memory + position, size);
     }
   });
 }
@@ -183,7 +163,7 @@ void NativeFabric::record_departure(std::optional<NodeId> own_id) {
   }
   if (!dirty_incarnations.empty()) flush_incarnations(dirty_incarnations);
   for (const Incarnation incarnation : incarnations) {
-    // The flush can take seconds, in which a successor may have stored its own departure.
+    // During the flush, a successor may have stored its own departure.
     if (load_port_line(get_node_id(incarnation)).get_port().incarnation == incarnation)
       host_table_.store_departure({to_integer(incarnation), /*has_left=*/1});
   }
@@ -199,8 +179,7 @@ void NativeFabric::clear_records_of_dead_services(std::span<const HostEntry> hos
   }
 }
 
-// The open segments of a rack can take seconds to flush, so it flushes only those that may have
-// dirty lines on this host.
+// It flushes only the mailboxes that may have dirty lines on this host.
 void NativeFabric::release_unmapped_incarnations() const {
   std::vector<Incarnation> clean_incarnations;
   std::vector<Incarnation> dirty_incarnations;
@@ -277,8 +256,8 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
     RACKPOOL_TRY(inject_fault(node_id, LinkFault::delay, {}));
 
   // The lease starts here, and must not wait for a page that a preempted process has locked.
-  mapping->populate_range(layout_.get_request(node_id, 0), MailboxLayout::kRingBytes);
-  mapping_->populate_range(layout_.host_requests, MailboxLayout::kPageBytes);
+  mapping->populate_range(layout_.get_request_area(node_id), NativeLayout::kRequestAreaBytes);
+  mapping_->populate_range(layout_.shared_requests, NativeLayout::kPageBytes);
   mapping_->populate_range(layout_.heartbeats, layout_.departures - layout_.heartbeats);
   RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
   RACKPOOL_ASSIGN(line,
@@ -296,8 +275,9 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
   if (winner != host_->get_id() || is_released(load_port_line(node_id).get_port(), incarnation)) {
     return make_port_conflict_error(node_id);
   }
-  if (!mapping->set_writable(layout_.get_request(node_id, 0), MailboxLayout::kRingBytes, true)) {
-    return make_system_error("cannot map the node's mailbox");
+  for (const auto& [position, size] : layout_.list_request_ranges(node_id)) {
+    if (!mapping->set_writable(position, size, true))
+      return make_system_error("cannot map the node's mailbox");
   }
   if (role_ == Role::node) host_table_.store_node_host(node_id, host_index);
   return std::make_unique<NativeLink>(shared_from_this(), std::move(mapping), incarnation,
@@ -319,7 +299,7 @@ Status NativeFabric::inject_fault(NodeId node_id, LinkFault fault, Duration amou
   RACKPOOL_TRY(device_.check_node_id(node_id));
   FaultState faults{load_port_line(node_id).faults};
   RACKPOOL_TRY(faults.apply_fault(fault, amount));
-  const std::uint64_t word = faults.word.load();
+  const std::uint64_t word = faults.word;
   RACKPOOL_TRY(send_request({HostRequest::Kind::set_faults, node_id, Incarnation::none, word},
                             kRequestTimeout,
                             [&](const PortLine& line) { return line.faults == word; }));
@@ -356,19 +336,18 @@ Status NativeFabric::confirm_host_fence(std::string_view host_name) {
 Status NativeFabric::confirm_server_fence() {
   const bool was_stopped = host_->is_pool_stopped();
   RACKPOOL_ASSIGN(mapping, host_->map_pool_for_server());
-  Status status = end_server_claims(*mapping);
+  Status status = end_server_claims();
   // A file that stays marked as in use would not open after a restart of the host.
   if (was_stopped) RACKPOOL_TRY(mapping->persist());
   return status;
 }
 
-Status NativeFabric::end_server_claims(const Mapping& mapping) {
+Status NativeFabric::end_server_claims() {
   std::vector<HostEntry> hosts = host_table_.load_hosts();
   std::erase_if(hosts, std::not_fn(&HostEntry::has_claim));
   if (observe_change(layout_.log_header))
     return make_error(ErrorCode::conflict, "the pool process is still running");
   RACKPOOL_TRY(host_table_.check_hosts_are_silent(hosts));
-  revoke_version_one_claim(*host_, mapping);
   for (const HostEntry& host : hosts)
     host_table_.store_field(host.index, &HostRecord::claim_end_mark, ~host.claim);
   return {};

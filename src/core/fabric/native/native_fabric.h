@@ -1,9 +1,10 @@
 // The native back end: memory that several hosts load and store, with no coherence, atomics,
 // permissions or revocation between them.
 //
-// A revocation is the pool process's refusal of an incarnation's requests. Its stores cannot be
-// stopped, so its port and its writable segments stay quarantined until its host confirms that no
-// process maps them for it and that it has flushed them, or until that host is off.
+// A revocation is the pool process's refusal of an incarnation's requests. Its stores into its
+// mailbox cannot be stopped, so its port and its writable segments stay quarantined until its host
+// confirms that no process maps them for it and that it has flushed them, or until that host is
+// off.
 #pragma once
 
 #include "core/fabric/link.h"
@@ -37,7 +38,7 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
 
   [[nodiscard]] const std::shared_ptr<Host>& get_host() const { return host_; }
   [[nodiscard]] HostTable& get_host_table() { return host_table_; }
-  [[nodiscard]] const MailboxLayout& get_layout() const { return layout_; }
+  [[nodiscard]] const NativeLayout& get_layout() const { return layout_; }
   [[nodiscard]] Runtime& get_runtime() const { return host_->get_runtime(); }
   [[nodiscard]] std::vector<PortLine> load_port_lines() const;
   [[nodiscard]] std::uint64_t load_word(std::uint64_t position) const {
@@ -72,7 +73,7 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   [[nodiscard]] bool is_on_fenced_host(const PortLine& line) const;
   // Repeats `request` until `is_done` accepts the line of its port, and returns that line.
   [[nodiscard]] Result<PortLine> send_request(
-      HostRequest request, Duration timeout,
+      ring::HostRequest request, Duration timeout,
       const std::function<bool(const PortLine&)>& is_done) const;
   // No process has a mapping for `incarnations`.
   void flush_incarnations(std::span<const Incarnation> incarnations) const;
@@ -82,14 +83,14 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   [[nodiscard]] bool observe_change(std::uint64_t position) const;
   [[nodiscard]] Status free_port(const PortLine& line) const;
   [[nodiscard]] Status confirm_server_fence();
-  // `mapping` is from `map_pool_for_server`.
-  [[nodiscard]] Status end_server_claims(const Mapping& mapping);
+  // The caller holds kServerLock.
+  [[nodiscard]] Status end_server_claims();
 
   Role role_;
   std::shared_ptr<Host> host_;
   // Only the lines of the host requests and the heartbeats are writable. Inspection links share it.
   std::shared_ptr<Mapping> mapping_;
-  MailboxLayout layout_;
+  NativeLayout layout_;
   Device device_;
   HostTable host_table_{*host_, *mapping_, layout_};
 };

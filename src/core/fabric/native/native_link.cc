@@ -1,7 +1,5 @@
 #include "core/fabric/native/native_link.h"
 
-#include "core/fabric/page_protection.h"
-
 namespace rackpool::native {
 
 NativeLink::NativeLink(std::shared_ptr<NativeFabric> fabric, std::shared_ptr<Mapping> mapping,
@@ -10,14 +8,19 @@ NativeLink::NativeLink(std::shared_ptr<NativeFabric> fabric, std::shared_ptr<Map
       mapping_(std::move(mapping)),
       layout_(fabric_->get_layout()),
       incarnation_(incarnation),
-      port_word_(mapping_->for_loads + offsetof(PoolHeader, magic)),
-      pool_id_word_(mapping_->for_loads + offsetof(PoolHeader, geometry.pool_id)),
-      // A native pool leaves the fault states zero.
-      fault_word_(mapping_->for_loads + layout_.fault_states),
-      device_(mapping_->for_loads + layout_.address_space, fabric_->get_geometry()),
+      port_word_(mapping_->file_memory + offsetof(PoolHeader, magic)),
+      pool_id_word_(mapping_->file_memory + offsetof(PoolHeader, geometry.pool_id)),
+      // A native pool has no latency profile.
+      fault_word_(mapping_->file_memory + offsetof(PoolHeader, geometry.round_trip_latency_ns)),
+      device_(mapping_->file_memory + layout_.address_space, fabric_->get_geometry()),
       timeout_(timeout),
-      mailbox_(*mapping_, layout_, fabric_->get_runtime(), incarnation, timeout,
-               [this] { return is_attached(); }),
+      mailbox_(device_, {.file_memory = mapping_->file_memory,
+                         .layout = layout_,
+                         .model = MemoryModel(fabric_->get_geometry()),
+                         .runtime = fabric_->get_runtime(),
+                         .incarnation = incarnation,
+                         .timeout = timeout,
+                         .is_attached = [this] { return is_attached(); }}),
       host_monitor_(fabric_->get_runtime()) {
   if (incarnation == Incarnation::none) return;
   port_word_ = device_.get_address(Geometry::get_port_offset(get_node_id(incarnation)));
@@ -81,14 +84,11 @@ void NativeLink::execute_batch(std::span<WordOperation> operations, bool is_orde
   }
   if (!appears_attached()) return;
   if (!has_change) return execute_loads(operations, is_ordered);
-  while (!operations.empty()) {
-    const auto change = std::ranges::find_if(operations, [this](const WordOperation& operation) {
-      return device_.is_permission_change(operation);
-    });
-    execute_in_pool_process({operations.begin(), change}, is_ordered);
-    if (change == operations.end()) return;
-    change_permission(*change);
-    operations = {change + 1, operations.end()};
+  if (incarnation_ == Incarnation::none) return;
+  // From a denied operation on, the pool process answers with all-ones.
+  if (!mailbox_.execute_request({.operations = operations, .is_ordered = is_ordered}) ||
+      (operations.back().result == kAllOnes && !is_attached())) {
+    detach();
   }
 }
 
@@ -112,45 +112,6 @@ void NativeLink::execute_loads(std::span<WordOperation> operations, bool is_orde
   }
 }
 
-void NativeLink::execute_in_pool_process(std::span<WordOperation> operations, bool is_ordered) {
-  if (operations.empty() || incarnation_ == Incarnation::none || !appears_attached()) return;
-  // From a denied operation on, the pool process answers with all-ones.
-  if (!mailbox_.execute(operations, is_ordered) ||
-      (operations.back().result == kAllOnes && !is_attached())) {
-    detach();
-  }
-}
-
-void NativeLink::change_permission(WordOperation& operation) {
-  std::unique_lock lock(permission_mutex_, std::defer_lock);
-  if (device_.is_access_change(operation)) lock.lock();
-  const AccessChange change(device_.get_geometry(), incarnation_, operation);
-  const auto set_writable = [this](PoolRange range, bool is_writable) {
-    if (!mapping_->set_writable(layout_.get_position(range.offset), range.size, is_writable)) {
-      detach();
-    }
-  };
-  // While the word names this incarnation, this host's copy of it is current.
-  const std::byte* const word = device_.get_address(operation.offset);
-  const bool loses_access = change.lost.size != 0 && load_cached_word(word) == operation.expected;
-  // A line that a wild store has made dirty must land before the range is verified or reused.
-  const auto remove_access = [&] {
-    set_writable(change.lost, false);
-    if (!RACKPOOL_MUTANT(seal_without_flush)) {
-      invalidate_range(device_.get_address(change.lost.offset), change.lost.size);
-    }
-  };
-  if (RACKPOOL_MUTANT(protect_after_seal) && loses_access) {
-    execute_in_pool_process({&operation, 1});
-    remove_access();
-    return invalidate_range(word, kWordBytes);
-  }
-  if (loses_access) remove_access();
-  execute_in_pool_process({&operation, 1});
-  if (!RACKPOOL_MUTANT(trust_cached_permission)) invalidate_range(word, kWordBytes);
-  if (operation.result == operation.expected) set_writable(change.gained, true);
-}
-
 void NativeLink::read_lines(std::span<const LineRead> reads) {
   const MappingAccessScope access_scope(*this);
   wait_for_link();
@@ -166,48 +127,26 @@ void NativeLink::read_lines(std::span<const LineRead> reads) {
   }
 }
 
-bool NativeLink::check_writable(const LineWrite& write) {
-  if (device_.can_write_lines(incarnation_, write)) return true;
-  if (incarnation_ != Incarnation::none) detach();
-  return false;
-}
-
 void NativeLink::write_lines(std::span<const LineWrite> writes) {
   const MappingAccessScope access_scope(*this);
-  if (!is_mapped()) return;
-  const ProtectionKeyScope scope(mapping_->protection_key);
-  for (const LineWrite& write : writes) {
-    if (!appears_attached() || !check_writable(write)) break;
-    native::stream_lines(mapping_->for_stores + layout_.get_position(write.offset), write.bytes);
-  }
-  // The request that publishes the lines is a later store.
-  if (!RACKPOOL_MUTANT(skip_fence_after_stores)) fence_stores();
-}
-
-void NativeLink::store_wild_line(const LineWrite& write) {
-  const MappingAccessScope access_scope(*this);
-  if (!is_mapped()) return;
-  const std::scoped_lock lock(permission_mutex_);
-  const ProtectionKeyScope scope(mapping_->protection_key);
-  if (check_writable(write)) {
-    store_cached_lines(mapping_->for_stores + layout_.get_position(write.offset), write.bytes);
-  }
+  if (incarnation_ == Incarnation::none || !appears_attached()) return;
+  if (!mailbox_.execute_request({.writes = writes})) return detach();
+  // A node loads its own stores without an invalidation, and another host has stored these lines.
+  if (RACKPOOL_MUTANT(keep_written_lines_cached)) return;
+  invalidate_lines([&] {
+    for (const LineWrite& write : writes)
+      flush_range(device_.get_address(write.offset), write.bytes.size());
+  });
 }
 
 void NativeLink::revoke(std::span<const Incarnation> incarnations) {
   const MappingAccessScope access_scope(*this);
   if (!is_mapped()) return;
   wait_for_link();
-  std::vector<WordOperation> operations;
-  for (const Incarnation incarnation : incarnations) {
-    operations.push_back({.kind = kRevokeKind, .operand = to_integer(incarnation)});
-  }
-  // The pool process refuses whatever follows this link's own revocation.
-  const bool includes_self = !std::ranges::partition(operations, [this](const auto& operation) {
-                                return operation.operand != to_integer(incarnation_);
-                              }).empty();
-  execute_in_pool_process(operations);
-  if (includes_self && incarnation_ != Incarnation::none) release_port(/*has_left=*/true);
+  if (incarnation_ == Incarnation::none) return;
+  if (appears_attached() && (!mailbox_.revoke_incarnations(incarnations) || !is_attached()))
+    detach();
+  if (std::ranges::count(incarnations, incarnation_) != 0) release_port(/*has_left=*/true);
 }
 
 }  // namespace rackpool::native

@@ -1,11 +1,11 @@
-// One incarnation's link to a native pool. Loads and line stores go straight to the memory, and
-// every change of a word goes to the pool process.
+// One incarnation's link to a native pool. Loads go straight to the memory, and every change
+// goes to the pool process.
 #pragma once
 
 #include "core/base/worker.h"
 #include "core/fabric/mapping_access.h"
-#include "core/fabric/native/mailbox.h"
 #include "core/fabric/native/native_fabric.h"
+#include "core/fabric/transport/ring/mailbox.h"
 
 namespace rackpool::native {
 
@@ -52,20 +52,15 @@ class NativeLink final : public Link {
     if (!RACKPOOL_MUTANT(trust_cached_port_word)) invalidate_range(port_word_, kWordBytes);
     return appears_attached();
   }
-  void store_wild_line(const LineWrite& write);
 
  private:
   void release_port(bool has_left);
   void wait_for_faulty_link();
-  // Detaches the link unless `write` lies in its writable ranges.
-  [[nodiscard]] bool check_writable(const LineWrite& write);
   void execute_loads(std::span<WordOperation> operations, bool is_ordered);
-  void execute_in_pool_process(std::span<WordOperation> operations, bool is_ordered = true);
-  void change_permission(WordOperation& operation);
 
   std::shared_ptr<NativeFabric> fabric_;
   std::shared_ptr<Mapping> mapping_;
-  const MailboxLayout& layout_;
+  const NativeLayout& layout_;
   Incarnation incarnation_;
   // An inspection link has no port, and checks words of the pool's header instead.
   const std::byte* port_word_;
@@ -76,9 +71,7 @@ class NativeLink final : public Link {
   Duration timeout_;
   std::atomic<bool> is_released_{false};
   std::atomic<bool> is_mapped_{true};
-  Mailbox mailbox_;
-  // Held from a check or change of a permission word to the store or the change of the page tables.
-  Mutex permission_mutex_;
+  ring::Mailbox mailbox_;
   Worker host_monitor_;
 };
 

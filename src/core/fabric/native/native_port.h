@@ -5,8 +5,8 @@
 
 namespace rackpool::native {
 
-// The port of a native pool. Its cache is the processor's. Stores bypass that cache and are fenced
-// at once, so `flush` and `barrier` have nothing left to do.
+// The port of a native pool. Its cache is the processor's. Stores go to the pool process and are
+// complete on return, so `flush` and `barrier` have nothing left to do.
 class NativePort final : public Port {
  public:
   // `link` is a NativeLink.
@@ -39,7 +39,7 @@ class NativePort final : public Port {
 
  private:
   void read_lines(const LineRead& read) override { link_.read_lines({&read, 1}); }
-  void store_wild_line(const LineWrite& write) override { link_.store_wild_line(write); }
+  void store_wild_line(const LineWrite& write) override { link_.write_lines({&write, 1}); }
 
   // Invalidates what `loads` ask for and calls `copy`. Returns false, with the outputs set to
   // all-ones, if the port is detached.

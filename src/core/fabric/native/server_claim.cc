@@ -4,36 +4,10 @@
 #include "core/base/errors.h"
 
 namespace rackpool::native {
-namespace {
 
 using namespace std::chrono_literals;
 
-constexpr HostId kNoHost{kAllOnes, kAllOnes, kAllOnes};
-
-bool has_foreign_version_one_claim(const Host& host, const Mapping& mapping) {
-  const std::byte* const line =
-      mapping.for_loads + MailboxLayout(host.get_geometry()).version_one_claim;
-  invalidate_range(line, kLineBytes);
-  const HostId holder = load_cached_message<HostId>(line).value_or(kNoHost);
-  return holder != kNoHost && holder != HostId{} && !host.get_id().can_confirm(holder);
-}
-
-}  // namespace
-
-void revoke_version_one_claim(const Host& host, const Mapping& mapping) {
-  stream_message(mapping.for_stores + MailboxLayout(host.get_geometry()).version_one_claim,
-                 encode_message(kNoHost));
-  fence_stores();
-}
-
-Result<ServerClaim> ServerClaim::acquire(const Host& host, HostTable& table,
-                                         const Mapping& mapping) {
-  if (has_foreign_version_one_claim(host, mapping)) {
-    return make_error(ErrorCode::conflict,
-                      "a pool process of version 0.1 on another host may still serve the pool. "
-                      "Stop it, or power its host off and run 'rackpool fence --pool-process'");
-  }
-  revoke_version_one_claim(host, mapping);
+Result<ServerClaim> ServerClaim::acquire(const Host& host, HostTable& table) {
   RACKPOOL_ASSIGN(index, table.register_host(/*is_service=*/true));
   // This process holds the lock, so every earlier claim of its host has ended.
   for (const HostEntry& record : table.load_hosts()) {

@@ -12,9 +12,8 @@ namespace rackpool::native {
 
 class ServerClaim {
  public:
-  // `mapping` is from `map_pool_for_server`. Fails with `conflict` while another host has a claim.
-  [[nodiscard]] static Result<ServerClaim> acquire(const Host& host, HostTable& table,
-                                                   const Mapping& mapping);
+  // The caller holds kServerLock. Fails with `conflict` while another host has a claim.
+  [[nodiscard]] static Result<ServerClaim> acquire(const Host& host, HostTable& table);
 
   // False after an operator has wrongly fenced this host.
   [[nodiscard]] bool is_held() const;
@@ -31,9 +30,5 @@ class ServerClaim {
 
 // Ends those claims of `hosts` whose process has run on `host` and is gone.
 void end_dead_claims(const Host& host, HostTable& table, std::span<const HostEntry> hosts);
-
-// A pool process of version 0.1 names its host in one line, and serves only if no other host is
-// named there. This ends such a claim, and keeps that version from serving again.
-void revoke_version_one_claim(const Host& host, const Mapping& mapping);
 
 }  // namespace rackpool::native

@@ -1,14 +1,17 @@
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <climits>
 #include <fstream>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
+#include "core/base/worker.h"
 #include "core/fabric/native/host.h"
 #include "core/fabric/pool_file/pool_mapping.h"
-#include "core/fabric/pool_file/progress_witness.h"
+#include "core/fabric/pool_file/write_session.h"
 
 namespace rackpool::native {
 namespace {
@@ -17,10 +20,19 @@ class SystemMapping final : public Mapping {
  public:
   SystemMapping(PoolFile locked_file, std::unique_ptr<PoolMapping> mapping)
       : locked_file_(std::move(locked_file)), mapping_(std::move(mapping)) {
-    const DeviceMemory memory = mapping_->get_file_memory();
-    for_loads = memory.for_loads;
-    for_stores = memory.for_line_stores;
-    protection_key = memory.protection_key;
+    file_memory = mapping_->get_file_memory();
+  }
+
+  // For the pool process, before its first store.
+  [[nodiscard]] Status begin_session(FilePreparer prepare_file) {
+    RACKPOOL_ASSIGN(session, WriteSession::begin(get_checked(locked_file_), prepare_file));
+    session_ = std::move(session);
+    storage_checker_.start("pool-storage", ThreadPriority::normal, [this] {
+      // It records an error for the commands that report it.
+      std::ignore = session_->check_storage();
+      return std::chrono::seconds(1);
+    });
+    return {};
   }
 
   [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size,
@@ -30,29 +42,27 @@ class SystemMapping final : public Mapping {
 
   // A later change of the protection of a part of a huge page would unmap it.
   void populate_range(std::uint64_t position, std::uint64_t size) override {
-    const ProtectionKeyScope scope(protection_key);
-    madvise(for_stores + position, size, MADV_NOHUGEPAGE);
-    madvise(for_stores + position, size, MADV_POPULATE_READ);
+    madvise(file_memory + position, size, MADV_NOHUGEPAGE);
+    mapping_->populate_range(position, size);
   }
 
   void close() override {
     if (!mapping_->is_in_this_process()) return;
     const std::scoped_lock lock(mutex_);
     if (locked_file_) mapping_->replace();
+    storage_checker_.stop();
+    session_.reset();
     locked_file_.reset();
   }
 
-  void record_progress() override { mapping_->record_progress(); }
-
+  [[nodiscard]] bool record_progress() override { return session_->record_progress(file_memory); }
   [[nodiscard]] Status persist() override {
-    return locked_file_ ? locked_file_->mark_synchronised() : Status{};
+    storage_checker_.stop();
+    return session_->end();
   }
-
-  // See invariants 1 and 4 in use_mark.cc.
+  // The successor's description would not report an earlier write-back error.
   [[nodiscard]] Status prepare_handover() override {
-    if (!locked_file_) return {};
-    RACKPOOL_TRY(ProgressWitness::create_volatile_witness(*locked_file_));
-    locked_file_->record_write_errors();
+    std::ignore = session_->check_storage();
     return {};
   }
 
@@ -62,6 +72,8 @@ class SystemMapping final : public Mapping {
   // address space, which can be after its successor has started.
   std::optional<PoolFile> locked_file_;
   std::unique_ptr<PoolMapping> mapping_;
+  std::unique_ptr<WriteSession> session_;
+  Worker storage_checker_{get_system_runtime()};
 };
 
 // Holds a file lock, and takes no address space.
@@ -161,9 +173,9 @@ class SystemHost final : public Host {
       return make_port_conflict_error(get_node_id(incarnation));
     }
     if (incarnation == kFencerLock) return std::make_unique<EmptyMapping>(std::move(locked_file));
-    return map_file(std::move(locked_file), incarnation == Incarnation::none
-                                                ? PoolMapping::Access::native_host
-                                                : PoolMapping::Access::native_node);
+    RACKPOOL_ASSIGN(mapping, PoolMapping::create(file_, PoolMapping::Access::read_only));
+    if (incarnation != Incarnation::none) mapping->populate_huge_pages();
+    return std::make_unique<SystemMapping>(std::move(locked_file), std::move(mapping));
   }
 
   [[nodiscard]] bool is_locked(Incarnation incarnation) const override {
@@ -174,12 +186,13 @@ class SystemHost final : public Host {
 
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     RACKPOOL_ASSIGN(locked_file, reopen_file());
-    // `locked_file` does not report a write-back error that was reported before it was opened.
-    file_.record_write_errors();
-    RACKPOOL_TRY(locked_file.lock_for_pool_process(prepare_file_));
+    RACKPOOL_TRY(locked_file.lock_as_writer());
     if (!locked_file.try_lock_incarnation(kServerLock))
       return make_system_error(concatenate("cannot lock pool file ", path_));
-    return map_file(std::move(locked_file), PoolMapping::Access::all);
+    RACKPOOL_ASSIGN(pool_mapping, PoolMapping::create(file_, PoolMapping::Access::read_write));
+    auto mapping = std::make_unique<SystemMapping>(std::move(locked_file), std::move(pool_mapping));
+    RACKPOOL_TRY(mapping->begin_session(prepare_file_));
+    return mapping;
   }
 
  private:
@@ -187,12 +200,6 @@ class SystemHost final : public Host {
     RACKPOOL_ASSIGN(file, PoolFile::open(path_));
     if (file.is_same_file(file_)) return std::move(file);
     return make_error(ErrorCode::corrupt, concatenate("pool file ", path_, " was replaced"));
-  }
-
-  [[nodiscard]] Result<std::unique_ptr<Mapping>> map_file(PoolFile locked_file,
-                                                          PoolMapping::Access access) const {
-    RACKPOOL_ASSIGN(mapping, PoolMapping::create(file_, access));
-    return std::make_unique<SystemMapping>(std::move(locked_file), std::move(mapping));
   }
 
   std::filesystem::path path_;

@@ -1,5 +1,6 @@
 #include "core/fabric/pool_file/dax_device.h"
 
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -7,7 +8,6 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/instructions.h"
-#include "core/fabric/protection_key.h"
 
 namespace rackpool {
 
@@ -25,12 +25,12 @@ Result<DaxDevice> DaxDevice::open(const std::filesystem::path& path, int descrip
     return make_error(ErrorCode::invalid_argument,
                       concatenate(path, " is a character device, but no DAX device"));
   }
-  // Pages of 2 MiB leave sealed values writable, unless a protection key guards them.
-  const std::uint64_t max_page_bytes = get_protection_key() == kNoProtectionKey ? 4096 : 2 << 20;
-  if (device.page_bytes_ > max_page_bytes) {
+  // With larger pages, a node's writable mailbox would share a page with the executor's state.
+  constexpr std::uint64_t kMaxPageBytes = 4096;
+  if (device.page_bytes_ > kMaxPageBytes) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate("DAX device ", path, " has an alignment of ", device.page_bytes_,
-                                  " bytes, but this processor needs at most ", max_page_bytes));
+                                  " bytes, but RackPool needs at most ", kMaxPageBytes));
   }
   return device;
 }

@@ -34,30 +34,26 @@ bool LockableFile::is_incarnation_locked(Incarnation incarnation) const {
   return is_range_locked(static_cast<off_t>(incarnation), 1);
 }
 
-Status LockableFile::lock_as_mapped_node() const {
-  struct stat file_status = {};
-  struct stat namespace_status = {};
-  if (fstat(get_descriptor(), &file_status) != 0 ||
-      stat("/proc/self/ns/pid", &namespace_status) != 0) {
-    return make_system_error("cannot identify the pid namespace (/proc/self/ns/pid)");
-  }
-  if (file_status.st_uid != geteuid()) {
+void LockableFile::unlock_incarnation(Incarnation incarnation) const {
+  std::ignore = try_lock_range(F_UNLCK, static_cast<off_t>(incarnation), 1);
+}
+
+Status LockableFile::lock_as_requester() const {
+  struct stat status = {};
+  if (fstat(get_descriptor(), &status) != 0)
+    return make_system_error(concatenate("cannot examine pool file ", path_));
+  if (status.st_uid != geteuid()) {
     return make_error(ErrorCode::access_denied,
-                      concatenate("pool file ", path_, " belongs to user ", file_status.st_uid,
-                                  ", whose nodes could not revoke a node of user ", geteuid()));
+                      concatenate("pool file ", path_, " belongs to user ", status.st_uid,
+                                  ", but this process runs as user ", geteuid()));
   }
-  const off_t own = kNamespaceLocks + 1 + static_cast<std::uint32_t>(namespace_status.st_ino);
-  if (!try_lock_range(F_RDLCK, own, 1)) {
-    return make_error(ErrorCode::access_denied,
-                      concatenate("pool file ", path_, " is served by a pool process"));
-  }
-  if (is_range_locked(kNamespaceLocks, own - kNamespaceLocks) ||
-      is_range_locked(own + 1, kNamespaceLockCount)) {
-    return make_error(ErrorCode::access_denied,
-                      concatenate("pool file ", path_, " has nodes in another pid namespace, ",
-                                  "which could not revoke this one"));
-  }
-  return {};
+  if (try_lock_range(F_RDLCK, static_cast<off_t>(kRequesterLock), 1)) return {};
+  return make_error(ErrorCode::access_denied,
+                    concatenate("pool file ", path_, " is being moved, restored or migrated"));
+}
+
+bool LockableFile::try_lock_launch_interval(std::int64_t interval_index) const {
+  return try_lock_range(F_WRLCK, kLaunchLocks + interval_index, 1);
 }
 
 Status LockableFile::check_has_no_writer() const {
@@ -65,12 +61,12 @@ Status LockableFile::check_has_no_writer() const {
 }
 
 Status LockableFile::lock_exclusively() const {
-  if (try_lock_range(F_WRLCK, 0, kNamespaceLocks + kNamespaceLockCount)) return {};
+  if (try_lock_range(F_WRLCK, 0, kWriterLocks + kWriterLockCount)) return {};
   return make_in_use_error(path_);
 }
 
 Status LockableFile::lock_as_writer() const {
-  if (try_lock_range(F_WRLCK, kNamespaceLocks, kNamespaceLockCount)) return {};
+  if (try_lock_range(F_WRLCK, kWriterLocks, kWriterLockCount)) return {};
   return make_in_use_error(path_);
 }
 

@@ -9,6 +9,17 @@
 
 namespace rackpool {
 
+// Locks with numbers that no incarnation has.
+// Held by an executor that serves rings, for its whole life.
+inline constexpr Incarnation kServerLock{1};
+// Held by the process that may run the fence agent of a native pool.
+inline constexpr Incarnation kFencerLock{2};
+// See transport/file/executor_presence.h for these two.
+inline constexpr Incarnation kServingLock{3};
+inline constexpr Incarnation kRequesterLock{4};
+
+inline constexpr int kNoProtectionKey = -1;
+
 // An open file description of a pool file. Its locks conflict with those of every other one.
 class LockableFile {
  public:
@@ -18,17 +29,19 @@ class LockableFile {
   // Claims `incarnation` for this description. Returns false if another one holds it.
   [[nodiscard]] bool try_lock_incarnation(Incarnation incarnation) const;
   [[nodiscard]] bool is_incarnation_locked(Incarnation incarnation) const;
-  // Admits a node that maps the file. Revocation signals its threads, so all such nodes must share
-  // a user and a pid namespace, and no pool process may serve the file.
-  [[nodiscard]] Status lock_as_mapped_node() const;
+  void unlock_incarnation(Incarnation incarnation) const;
+  // Shares kRequesterLock. Fails with `access_denied` unless the caller's user owns the file, since
+  // an executor that the caller starts writes the file's records as that user.
+  [[nodiscard]] Status lock_as_requester() const;
+  // Returns false if another description holds the lock of that interval of time.
+  [[nodiscard]] bool try_lock_launch_interval(std::int64_t interval_index) const;
+  [[nodiscard]] Status lock_as_mapped_node() const { return lock_as_writer(); }
   // Keeps every node and pool process out, on any back end. Fails with `conflict` if one exists.
   [[nodiscard]] Status lock_exclusively() const;
-  // Admits a pool process as the file's only writer.
+  // Admits an executor as the file's only writer.
   [[nodiscard]] Status lock_as_writer() const;
-  // Whether another description belongs to a pool process or to a node that maps the file.
-  [[nodiscard]] bool has_writer() const {
-    return is_range_locked(kNamespaceLocks, kNamespaceLockCount);
-  }
+  // Whether another description belongs to an executor.
+  [[nodiscard]] bool has_writer() const { return is_range_locked(kWriterLocks, kWriterLockCount); }
   // Fails with `conflict` if `has_writer`.
   [[nodiscard]] Status check_has_no_writer() const;
 
@@ -43,9 +56,10 @@ class LockableFile {
 
  private:
   // Lock ranges are names, not file contents. Byte `i` below kIncarnationMask stands for
-  // incarnation `i`, and byte kNamespaceLocks + `n` for the pid namespace with inode number `n`.
-  static constexpr off_t kNamespaceLocks = off_t{1} << 40;
-  static constexpr off_t kNamespaceLockCount = off_t{1} << 33;
+  // incarnation `i`.
+  static constexpr off_t kWriterLocks = off_t{1} << 40;
+  static constexpr off_t kWriterLockCount = off_t{1} << 33;
+  static constexpr off_t kLaunchLocks = off_t{1} << 48;
 
   ProcessLocalDescriptor descriptor_;
 };

@@ -7,11 +7,13 @@
 namespace rackpool {
 
 PoolFileLayout::PoolFileLayout(const Geometry& geometry)
-    : fault_states(kHeaderPageBytes),
-      line_queues(fault_states + geometry.port_count * sizeof(FaultState)),
-      thread_tables(round_up(line_queues + sizeof(LineQueues), kHeaderPageBytes)),
+    : shared_requests(kHeaderPageBytes),
+      log(shared_requests + kSharedRequestBytes),
+      line_queues(log + kLogBytes),
+      request_areas(round_up(line_queues + sizeof(LineQueues), kHeaderPageBytes)),
+      response_areas(request_areas + geometry.port_count * kRequestAreaBytes),
       address_space(
-          round_up(thread_tables + geometry.port_count * sizeof(ThreadTable), kHugePageBytes)),
+          round_up(response_areas + geometry.port_count * kResponseAreaBytes, kHugePageBytes)),
       trailer(address_space + round_up(to_integer(geometry.get_end_offset()), kHeaderPageBytes)),
       // A DAX device is mapped in whole huge pages.
       file_bytes(

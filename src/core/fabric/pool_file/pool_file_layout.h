@@ -1,13 +1,11 @@
 // The regions of a pool file.
 //
-//   header | fault states | line queues | thread tables | pool address space | copy of the header
+//   header | shared requests | redo log | line queues | request areas | response areas |
+//   pool address space | copy of the header
 //
-// The parts before the address space stand for state of the switch, so no port can address them.
+// The parts before the address space belong to the transport, so no port can address them.
 // The address space starts at a multiple of 2 MiB, so that huge pages can back it.
 #pragma once
-
-#include <array>
-#include <atomic>
 
 #include "core/fabric/geometry.h"
 #include "rackpool/result.h"
@@ -18,27 +16,26 @@ namespace rackpool {
 inline constexpr std::uint64_t kHeaderPageBytes = 4096;
 inline constexpr std::uint64_t kHugePageBytes = std::uint64_t{2} << 20;
 
-// The threads that use a port, so that a revoker can signal each of them.
-struct ThreadTable {
-  static constexpr std::size_t kSlotCount = 4095;
-
-  // Written by attach, before the port reads as attached.
-  std::atomic<std::uint64_t> process_id;
-  // Each holds an incarnation and a thread id; see revocation.cc.
-  std::array<std::atomic<std::uint64_t>, kSlotCount> slots;
-};
-
-// Byte offsets in the file.
+// Byte offsets in the file. transport/ring/messages.h describes the contents of the areas.
 struct PoolFileLayout {
+  static constexpr std::uint64_t kSharedRequestBytes = 8 << 10;
+  static constexpr std::uint64_t kLogBytes = 128 << 10;
+  // Each port has one area of each kind.
+  static constexpr std::uint64_t kRequestAreaBytes = 84 << 10;
+  static constexpr std::uint64_t kResponseAreaBytes = 20 << 10;
+
   explicit PoolFileLayout(const Geometry& geometry);
 
   [[nodiscard]] std::uint64_t get_position(PoolOffset offset) const {
     return address_space + to_integer(offset);
   }
 
-  std::uint64_t fault_states;
+  std::uint64_t shared_requests;
+  std::uint64_t log;
+  // A native pool has no latency profile, and keeps its host table here.
   std::uint64_t line_queues;
-  std::uint64_t thread_tables;
+  std::uint64_t request_areas;
+  std::uint64_t response_areas;
   std::uint64_t address_space;
   std::uint64_t trailer;
   std::uint64_t file_bytes;

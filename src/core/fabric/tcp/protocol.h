@@ -27,7 +27,7 @@ static_assert(std::endian::native == std::endian::little, "structures are sent a
 
 // "RPoolTCP", then the version. Both lead every version's `open` request.
 inline constexpr std::uint64_t kProtocolMagic = 0x5043546c6f6f5052;
-inline constexpr std::uint64_t kProtocolVersion = 3;
+inline constexpr std::uint64_t kProtocolVersion = 4;
 
 inline constexpr std::size_t kMaxEntryCount = 512;
 // Line bytes in one request or response.

@@ -1,0 +1,109 @@
+// One round of a single-threaded executor, in private memory: its view of the pool's words, and the order in
+// which its changes must become visible.
+//
+// Nodes load words directly, and the stores between two fences land in any order. So each access
+// gets a stage: later than that of an access that it must follow, and no earlier than that of the
+// previous access to its word. Stages are separated by fences. Independent batches share their
+// stages, and with them the cost of the fences.
+#pragma once
+
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "core/fabric/memory_model.h"
+
+namespace rackpool {
+
+struct WordWrite {
+  std::uint64_t offset : kOffsetBits;
+  // Whether all earlier writes of the round must be visible first.
+  std::uint64_t starts_stage : 1;
+  // Whether its stage changes a word that an earlier stage has changed. A successor must then not
+  // repeat the earlier stages, which would move that word back.
+  std::uint64_t starts_checkpoint : 19;
+  std::uint64_t value;
+};
+
+// An ExecutorMemory. One thread uses it.
+class Round {
+ public:
+  // A round accesses fewer words than this.
+  static constexpr std::size_t kMaxWordCount = 4096;
+
+  explicit Round(const Device& device)
+      : memory_(device.get_address(PoolOffset{0}),
+                to_integer(device.get_geometry().get_end_offset())),
+        model_(device.get_geometry()) {}
+
+  // The next access does not have to follow the previous one.
+  void begin_batch() { next_stage_ = first_open_stage_; }
+  // All later accesses follow all earlier ones.
+  void add_barrier() { next_stage_ = first_open_stage_ = stage_count_; }
+
+  // Replaces the word with the result of `modify(word)`, and returns its previous value.
+  template <typename Modifier>
+  std::uint64_t update_word(PoolOffset offset, Modifier modify) {
+    Word& word = find_word(offset);
+    word.access_stage = std::max(word.access_stage, next_stage_);
+    next_stage_ = word.access_stage + 1;
+    stage_count_ = std::max(stage_count_, next_stage_);
+    const std::uint64_t previous = std::exchange(word.value, modify(word.value));
+    if (word.value != previous) add_write(word);
+    return previous;
+  }
+  // Returns the word as of this round, and takes no part in the order of its accesses.
+  [[nodiscard]] std::uint64_t peek_word(PoolOffset offset) {
+    const Word& word = find_entry(offset);
+    return word.offset == offset ? word.value : load_current_word(offset);
+  }
+  // Lines are stored at once, so the fence after the log makes them visible before every word of
+  // the round. They are not logged: a successor that finds no log executes the requests again.
+  void store_lines(const LineWrite& write) {
+    map_pages(memory_.subspan(to_integer(write.offset), write.bytes.size()));
+    model_.store_lines(&memory_[to_integer(write.offset)], write.bytes);
+  }
+
+  // Returns the writes in order, and begins the next round. They are valid until the next call.
+  [[nodiscard]] std::span<const WordWrite> finish_round();
+
+ private:
+  static constexpr std::uint32_t kNoStage = UINT32_MAX;
+  static constexpr std::uint64_t kRegionBytes = 64 << 10;
+
+  struct Word {
+    // kAllOnes in an unused entry.
+    PoolOffset offset{kAllOnes};
+    std::uint64_t value = 0;
+    std::uint32_t access_stage = 0;
+    // The position of the word's last write.
+    std::uint32_t write_stage = kNoStage;
+    std::uint32_t write_index = 0;
+  };
+  struct Stage {
+    std::vector<WordWrite> writes;
+    bool has_repeated_word = false;
+  };
+
+  // Returns the entry of `offset`, or the unused one in which it belongs.
+  [[nodiscard]] Word& find_entry(PoolOffset offset);
+  [[nodiscard]] Word& find_word(PoolOffset offset);
+  [[nodiscard]] std::uint64_t load_current_word(PoolOffset offset);
+  void add_write(Word& word);
+
+  MutableBytes memory_;
+  MemoryModel model_;
+  // By region. This host may have cached a word while another served the pool. After one flush its
+  // copies stay current, because it is the only writer.
+  std::vector<bool> is_flushed_;
+  // A hash table with linear probing.
+  std::vector<Word> words_ = std::vector<Word>(kMaxWordCount);
+  std::vector<Word*> used_words_;
+  std::vector<Stage> stages_;
+  std::vector<WordWrite> writes_;
+  std::uint32_t stage_count_ = 0;
+  std::uint32_t first_open_stage_ = 0;
+  std::uint32_t next_stage_ = 0;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,236 @@
+#include "core/fabric/transport/ring/request_ring.h"
+
+#include "core/base/running_time.h"
+#include "core/fabric/tcp/spin_policy.h"
+
+namespace rackpool::ring {
+namespace {
+
+using namespace std::chrono_literals;
+
+// An executor that polls across hosts answers within this time, even if it yields or polls 1,000
+// ports. In a virtual machine, a sleep and its wake-up cost about half as much processor time.
+constexpr Duration kIncoherentSpinDuration = 150us;
+// On one host, a lease thread spins this long if the executor is awake. It has real-time priority,
+// so a longer spin could keep an executor without that priority from its core.
+constexpr Duration kLeaseSpinDuration = 20us;
+// A response counts as late after this time, and again after each further interval.
+constexpr Duration kLateResponseInterval = 10ms;
+// Thousands of polling threads must leave the processors to an executor that is starting.
+constexpr Duration kMaxSleepDuration = 50ms;
+
+// For the data rings of one host, where a sleeping thread is woken by its response.
+thread_local tcp::SpinPolicy data_spin_policy(100us, /*should_yield=*/false);
+
+}  // namespace
+
+RequestRing::RequestRing(const RingOptions& options, RingKind kind)
+    : options_(options), id_{get_node_id(options.incarnation), kind} {}
+
+std::optional<RequestRing::Ticket> RequestRing::submit_request(Request request) {
+  for (std::size_t first_write_position = 0;;) {
+    const std::size_t operation_count = request.operations.size();
+    std::unique_lock lock(mutex_);
+    if (is_closed_) return std::nullopt;
+    const std::uint64_t first = submitted_count_;
+    write_batch(request, first_write_position);
+    const Ticket ticket{submitted_count_};
+    const Ticket oldest{collected_count_.load() + 1};
+    lock.unlock();
+    const bool has_sent = to_integer(ticket) != first;
+    if (has_sent && options_.model.is_coherent())
+      was_executor_sleeping_.store(doorbells_.announce_request(id_), std::memory_order_relaxed);
+    if (request.writes.empty() && request.operations.empty()) return ticket;
+    if (!has_sent && !wait_for_completion(oldest)) return std::nullopt;
+    // Another thread's commands between two batches would break the chain of ordered commands.
+    if (request.is_ordered && request.operations.size() != operation_count &&
+        !wait_for_completion(ticket)) {
+      return std::nullopt;
+    }
+  }
+}
+
+void RequestRing::write_batch(Request& request, std::size_t& first_write_position) {
+  std::uint64_t free_line_count = line_count_ - (submitted_count_ - collected_count_.load());
+  if (RACKPOOL_MUTANT(overrun_request_ring)) free_line_count = line_count_;
+  const std::size_t max_count = std::min(free_line_count, kMaxBatchLineCount) * kCommandsPerLine;
+  std::size_t count = 0;
+  for (const std::uint64_t end = submitted_bytes_ + kMaxWriteBytes;
+       !request.writes.empty() && count < max_count && submitted_bytes_ < end;) {
+    const LineWrite& write = request.writes.front();
+    if (first_write_position == write.bytes.size()) {
+      first_write_position = 0;
+      request.writes = request.writes.subspan(1);
+      continue;
+    }
+    const std::optional<WordOperation> command = write_payload(
+        {write.offset + first_write_position, write.bytes.subspan(first_write_position)});
+    if (!command) break;
+    add_command(count++, *command, /*is_ordered=*/false, nullptr);
+    first_write_position += std::bit_cast<PayloadRange>(command->operand).size;
+  }
+  if (request.writes.size() == 1 && first_write_position == request.writes.front().bytes.size())
+    request.writes = {};
+  if (request.writes.empty()) {
+    const std::span operations =
+        request.operations.first(std::min(request.operations.size(), max_count - count));
+    request.operations = request.operations.subspan(operations.size());
+    for (WordOperation& operation : operations) {
+      add_command(count++, operation, request.is_ordered && &operation != operations.data(),
+                  &operation.result);
+    }
+  }
+
+  const std::size_t line_count = round_up(count, kCommandsPerLine) / kCommandsPerLine;
+  for (std::size_t index = 0; index < line_count; ++index) {
+    RequestLine& line = batch_lines_[index];
+    line.commands[0].following_line_count = line_count - 1 - index;
+    line.checksum = line.compute_checksum(batch_checksums_[index]);
+  }
+  for (std::size_t index = 0; index < line_count; ++index)
+    store_line(options_.model, get_request_line(submitted_count_++), batch_lines_[index]);
+  // Requests that stayed in this thread's buffers would hold back those of the next thread.
+  if (line_count != 0) options_.model.fence_stores();
+}
+
+std::optional<WordOperation> RequestRing::write_payload(const LineWrite& write) {
+  std::uint64_t free_bytes = kPayloadRingBytes - (submitted_bytes_ - collected_bytes_);
+  if (RACKPOOL_MUTANT(overrun_payload_ring)) free_bytes = kPayloadRingBytes;
+  const std::uint64_t position = submitted_bytes_ % kPayloadRingBytes;
+  const Bytes lines = write.bytes.first(
+      std::min({write.bytes.size(), free_bytes, kPayloadRingBytes - position, kMaxWriteBytes}));
+  if (lines.empty()) return std::nullopt;
+  const std::uint64_t hash = hash_bytes(lines);
+  options_.model.store_lines(payload_ring_ + position, lines);
+  submitted_bytes_ += lines.size();
+  const PayloadRange range{static_cast<std::uint32_t>(position),
+                           static_cast<std::uint32_t>(lines.size())};
+  return WordOperation{kWriteKind, write.offset, std::bit_cast<std::uint64_t>(range), hash};
+}
+
+void RequestRing::add_command(std::size_t index, const WordOperation& operation, bool is_ordered,
+                              std::uint64_t* result) {
+  const std::size_t line_index = index / kCommandsPerLine;
+  const std::size_t position = index % kCommandsPerLine;
+  const std::uint64_t sequence = submitted_count_ + line_index;
+  PendingLine& pending = pending_[sequence & (line_count_ - 1)];
+  if (position == 0) {
+    batch_lines_[line_index] = {RequestLine::make_tag(options_.incarnation, sequence), {}, 0};
+    batch_checksums_[line_index] = {};
+    pending = {};
+  }
+  batch_lines_[line_index].commands[position] = {.offset = to_integer(operation.offset),
+                                                 .kind = to_integer(operation.kind),
+                                                 .is_present = 1,
+                                                 .is_ordered = is_ordered ? 1U : 0U,
+                                                 .following_line_count = 0,
+                                                 .operand = operation.operand,
+                                                 .expected = operation.expected};
+  batch_checksums_[line_index][position] = operation.compute_checksum();
+  pending.results[position] = result;
+  pending.payload_end = submitted_bytes_;
+}
+
+bool RequestRing::poll_completion(Ticket ticket) {
+  const std::uint64_t end = to_integer(ticket);
+  if (collected_count_.load() >= end) return true;
+  if (!RACKPOOL_MUTANT(skip_response_flush))
+    options_.model.invalidate_range(get_response_line(end - 1), kLineBytes);
+  if (!load_response(end - 1)) return false;
+  if (const std::uint64_t first = collected_count_.load(); first + 1 < end) {
+    const auto flush_earlier_lines = [&] {
+      for (auto sequence = first; sequence + 1 < end; ++sequence) {
+        if (!RACKPOOL_MUTANT(flush_only_last_response))
+          native::flush_line(get_response_line(sequence));
+      }
+    };
+    if (!options_.model.is_coherent()) native::invalidate_lines(flush_earlier_lines);
+    for (auto sequence = first; sequence + 1 < end; ++sequence) {
+      __builtin_prefetch(get_response_line(sequence));
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  for (std::uint64_t sequence = collected_count_.load(); sequence < end;) {
+    const std::optional<Response> response = load_response(sequence);
+    if (!response || is_closed_) return false;
+    const PendingLine& pending = pending_[sequence & (line_count_ - 1)];
+    for (std::size_t index = 0; index < kCommandsPerLine; ++index) {
+      if (pending.results[index] != nullptr) *pending.results[index] = response->results[index];
+    }
+    collected_bytes_ = pending.payload_end;
+    collected_count_.store(++sequence, std::memory_order_release);
+  }
+  return true;
+}
+
+bool RequestRing::wait_for_completion(Ticket ticket) {
+  bool is_complete = false;
+  const auto poll = [&] { return is_complete = poll_completion(ticket); };
+  const auto sleep = [&] { is_complete = sleep_until_completion(ticket); };
+  if (options_.model.is_coherent() && id_.kind == RingKind::data) {
+    data_spin_policy.wait(poll, sleep);
+  } else {
+    Duration spin_duration = kIncoherentSpinDuration;
+    if (options_.model.is_coherent())
+      spin_duration = was_executor_sleeping_.load() ? Duration::zero() : kLeaseSpinDuration;
+    const TimePoint deadline = options_.runtime.get_time() + spin_duration;
+    while (!poll() && options_.runtime.get_time() < deadline) __builtin_ia32_pause();
+    if (!is_complete) sleep();
+  }
+  if (is_complete) return true;
+  const std::scoped_lock lock(mutex_);
+  is_closed_ = true;
+  return false;
+}
+
+bool RequestRing::sleep_until_completion(Ticket ticket) {
+  Runtime& runtime = options_.runtime;
+  const auto is_complete = [&] { return poll_completion(ticket); };
+  RunningTime waited(runtime);
+  for (Duration late_time = kLateResponseInterval; !is_complete(); waited.advance()) {
+    const Duration elapsed = waited.get_duration();
+    if (!options_.is_attached()) return false;
+    if (options_.timeout > Duration::zero() && elapsed >= options_.timeout) return false;
+    if (elapsed >= late_time) {
+      late_time = elapsed + kLateResponseInterval;
+      if (!are_requests_intact()) return false;
+      if (options_.model.is_coherent() && !doorbells_.announce_request(id_))
+        doorbells_.wake_executor();
+      options_.on_late_response();
+    }
+    if (options_.model.is_coherent()) {
+      doorbells_.wait_for_response(
+          id_, std::clamp(elapsed / 2, kLateResponseInterval, kMaxSleepDuration), is_complete);
+    } else {
+      runtime.sleep_for(std::min(kIncoherentSpinDuration + elapsed, kMaxSleepDuration));
+    }
+  }
+  return true;
+}
+
+bool RequestRing::are_requests_intact() {
+  const std::scoped_lock lock(mutex_);
+  if (is_closed_) return false;
+  for (std::uint64_t sequence = collected_count_.load(); sequence < submitted_count_; ++sequence) {
+    const auto line = load_cached_line<RequestLine>(get_request_line(sequence));
+    if (!line.is_valid(RequestLine::make_tag(options_.incarnation, sequence))) return false;
+    for (const Command& command : line.commands) {
+      if (command.get_operation().kind != kWriteKind) continue;
+      const auto [position, size] = std::bit_cast<PayloadRange>(command.operand);
+      [[maybe_unused]] const IgnoredRaceScope ignored_races;
+      if (hash_bytes({payload_ring_ + position, size}) != command.expected) return false;
+    }
+  }
+  return true;
+}
+
+std::optional<Response> RequestRing::load_response(std::uint64_t sequence) const {
+  const auto response = load_cached_message<Response>(get_response_line(sequence));
+  if (RACKPOOL_MUTANT(accept_predecessor_response) && response && response->sequence == sequence)
+    return response;
+  const bool is_own =
+      response && response->sequence == sequence && response->incarnation == options_.incarnation;
+  return is_own ? response : std::nullopt;
+}
+
+}  // namespace rackpool::ring

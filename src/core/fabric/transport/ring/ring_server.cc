@@ -1,0 +1,340 @@
+#include "core/fabric/transport/ring/ring_server.h"
+
+namespace rackpool::ring {
+namespace {
+
+using namespace std::chrono_literals;
+using native::load_cached_word;
+
+constexpr std::size_t kMaxRoundLineCount = 1024;
+// Copying this much delays a lease renewal by about 50 us.
+constexpr std::size_t kMaxRoundPayloadBytes = 4 * kPayloadRingBytes;
+// An attach writes a record and a port's line. No command accesses or writes more than one word.
+constexpr std::size_t kMaxRoundWordCount =
+    kMaxRoundLineCount * kCommandsPerLine +
+    kHostRequestLineCount * (kRecordBytes + kLineBytes) / kWordBytes;
+static_assert(kMaxRoundWordCount < Round::kMaxWordCount);
+static_assert(kMaxRoundWordCount * sizeof(WordWrite) + kMaxRoundLineCount * sizeof(Response) <
+              RingLayout::kLogBytes - 2 * kLineBytes);
+
+// The server spins for at most this long after a request.
+constexpr auto kSpinDuration = 100us;
+// It then sleeps between its polls, or on one host until a node wakes it.
+constexpr Duration kMaxPollInterval = 200us;
+constexpr Duration kDoorbellTimeout = 100ms;
+// A real-time thread that never sleeps would starve the kernel threads of its core. A yield
+// delays every waiting node by about 70 us, and this many rounds take about 8 ms.
+constexpr std::uint64_t kRoundsPerYield = 4096;
+constexpr Duration kYieldDuration = 10us;
+
+}  // namespace
+
+RingServer::RingServer(RingServerOptions options)
+    : options_(std::move(options)),
+      payload_(kMaxRoundPayloadBytes),
+      spin_policy_(kSpinDuration, /*should_yield=*/false) {
+  recover_state();
+}
+
+void RingServer::start_serving() {
+  thread_.start("pool-executor", ThreadPriority::mailbox_server, [this] {
+    return model_.is_coherent() ? serve_with_doorbells() : serve_by_polling();
+  });
+}
+
+void RingServer::stop_serving() {
+  thread_.request_stop();
+  if (model_.is_coherent()) doorbells_.wake_executor();
+  thread_.stop();
+}
+
+void RingServer::recover_state() {
+  // A request that an ended process has left may be newer than the pool file's synchronisation, so
+  // a power loss may have kept it and lost the object that it commits.
+  const auto is_served = [this](const PortWord& port) {
+    return port.state == PortState::attached && !options_.has_ended(port.incarnation);
+  };
+  const auto load_port = [this](std::uint32_t id) { return executor_.load_port(NodeId{id}); };
+  const auto port_count = static_cast<std::uint32_t>(options_.geometry.port_count);
+  // A `file` pool without nodes may have had another writer since its last round, and nobody waits
+  // for that round. Any prefix of it is a valid state.
+  bool should_repeat_round = !model_.is_coherent();
+  for (std::uint32_t id = 0; id < port_count && !should_repeat_round; ++id)
+    should_repeat_round = is_served(load_port(id));
+  should_repeat_round ? log_.recover_round() : log_.discard_round();
+
+  for (std::uint32_t id = 0; id < port_count; ++id) {
+    const PortWord port = load_port(id);
+    if (!is_served(port)) continue;
+    poller_.add_port(NodeId{id});
+    for (const RingKind kind : {RingKind::lease, RingKind::data})
+      recover_ring({NodeId{id}, kind}, port.incarnation);
+  }
+  // A sender that still waits repeats its request.
+  model_.invalidate_range(get_host_request_line(0), kHostRequestLineCount * kLineBytes);
+  for (std::size_t index = 0; index < kHostRequestLineCount; ++index) {
+    const auto request = load_cached_message<HostRequest>(get_host_request_line(index));
+    if (request) served_nonces_[index] = request->nonce;
+  }
+}
+
+void RingServer::recover_ring(RingId id, Incarnation issuer) {
+  Ring& ring = rings_[id.get_index()];
+  const std::byte* const lines = options_.file_memory + layout_.get_response(id, 0);
+  const std::uint64_t line_count = get_line_count(id.kind);
+  if (!RACKPOOL_MUTANT(trust_cached_responses))
+    model_.invalidate_range(lines, line_count * kLineBytes);
+  for (std::uint64_t index = 0; index < line_count; ++index) {
+    const auto response = load_cached_message<Response>(lines + index * kLineBytes);
+    if (!response || response->incarnation != issuer) continue;
+    ring.next_sequence = std::max(ring.next_sequence, response->sequence + 1);
+  }
+  ring.issuer = issuer;
+  ring.first_cached_sequence = ring.next_sequence;
+}
+
+// Only data requests lead to spinning, so the executor of an idle rack sleeps between renewals.
+Duration RingServer::serve_with_doorbells() {
+  Activity activity = Activity::none;
+  const auto serve_next_round = [&](bool should_poll_all = false) {
+    begin_poll(should_poll_all);
+    activity = serve_round();
+    return activity != Activity::none;
+  };
+  const auto serve_data_request = [&] { return serve_next_round() && activity == Activity::data; };
+  const auto sleep_until_data_request = [&] {
+    while (activity != Activity::data && !thread_.is_stopping()) {
+      if (serve_next_round()) continue;
+      const bool has_slept = doorbells_.wait_for_request(
+          kDoorbellTimeout, [&] { return serve_next_round() || thread_.is_stopping(); });
+      // A wake-up without a doorbell is a timeout, or comes from a node whose doorbell was lost.
+      if (has_slept && !serve_next_round()) serve_next_round(/*should_poll_all=*/true);
+    }
+  };
+  spin_policy_.wait(serve_data_request, sleep_until_data_request);
+  return count_busy_round();
+}
+
+Duration RingServer::serve_by_polling() {
+  if (std::exchange(has_slept_, false)) begin_poll(/*should_poll_all=*/true);
+  const bool has_request = serve_round() != Activity::none;
+  if (RACKPOOL_MUTANT(overwrite_log_before_responses) && has_request) return {};
+  // One fence completes both the responses and the flushes of the next poll.
+  begin_poll(/*should_poll_all=*/false);
+  if (has_request) {
+    idle_start_.reset();
+    return count_busy_round();
+  }
+  const TimePoint now = options_.runtime.get_time();
+  const Duration idle_duration = now - idle_start_.value_or(now);
+  idle_start_ = now - idle_duration;
+  has_slept_ = idle_duration >= kSpinDuration;
+  // Makes every copy of the pool file stale, also while no node is attached.
+  if (has_slept_) commit_progress();
+  return has_slept_ ? std::min(idle_duration / 16, kMaxPollInterval) : Duration::zero();
+}
+
+Duration RingServer::count_busy_round() {
+  return ++busy_round_count_ % kRoundsPerYield == 0 ? kYieldDuration : Duration::zero();
+}
+
+void RingServer::begin_poll(bool should_poll_all) {
+  poller_.select_rings(should_poll_all, polled_rings_);
+  published_poll_count_.store(poller_.get_poll_count(), std::memory_order_relaxed);
+  const bool polls_all_host_lines = should_poll_all || model_.is_coherent();
+  first_polled_host_line_ =
+      polls_all_host_lines ? 0 : poller_.get_poll_count() % kHostRequestLineCount;
+  polled_host_line_count_ = polls_all_host_lines ? kHostRequestLineCount : 1;
+  if (model_.is_coherent()) return;
+  // No fence precedes these flushes: a stale line is only a request that is noticed later.
+  for (const std::size_t index : polled_rings_) {
+    const Ring& ring = rings_[index];
+    for (auto sequence = ring.first_cached_sequence;
+         sequence < ring.next_sequence + ring.prefetched_line_count; ++sequence) {
+      if (!RACKPOOL_MUTANT(skip_request_flush))
+        native::flush_line(get_request_line(index, sequence));
+    }
+  }
+  if (!RACKPOOL_MUTANT(skip_host_request_flush)) {
+    native::flush_range(get_host_request_line(first_polled_host_line_),
+                        polled_host_line_count_ * kLineBytes);
+  }
+  native::fence_memory();
+  for (const std::size_t index : polled_rings_) {
+    Ring& ring = rings_[index];
+    __builtin_prefetch(get_request_line(index, ring.next_sequence));
+    ring.first_cached_sequence = ring.next_sequence;
+  }
+  __builtin_prefetch(get_host_request_line(first_polled_host_line_));
+}
+
+RingServer::Activity RingServer::serve_round() {
+  receive_requests();
+  Activity activity = lines_.empty() ? Activity::none : Activity::lease;
+  Bytes payload = payload_;
+  responses_.clear();
+  for (const auto& [commands, issuer, ring_kind, sequence] : lines_) {
+    if (ring_kind == RingKind::data) activity = Activity::data;
+    Response& response = responses_.emplace_back(Response{issuer, ring_kind, sequence, {}});
+    for (std::size_t index = 0; index < kCommandsPerLine; ++index) {
+      if (commands[index].is_present != 0)
+        response.results[index] = execute_command(issuer, commands[index], payload);
+    }
+  }
+  for (std::size_t index = 0; index < polled_host_line_count_; ++index) {
+    if (serve_host_request(first_polled_host_line_ + index))
+      activity = std::max(activity, Activity::lease);
+  }
+  if (activity != Activity::none) commit_round();
+  return activity;
+}
+
+void RingServer::commit_round() {
+  log_.commit_words(executor_.get_memory().finish_round(), responses_);
+  if (!commit_progress()) return;
+  log_.send_responses(responses_);
+  if (model_.is_coherent()) {
+    native::fence_memory();  // The responses, then the wait words.
+    for (const std::size_t index : polled_rings_)
+      doorbells_.wake_waiters(RingId::from_index(index));
+  }
+  if (std::exchange(has_ended_port_, false)) options_.on_port_ended();
+}
+
+bool RingServer::commit_progress() {
+  if (options_.record_progress()) return true;
+  is_pool_stale_.store(true);
+  thread_.request_stop();
+  return false;
+}
+
+// The first pass only prefetches what each first line announces, so that the misses of all rings
+// overlap. Consumed lines were flushed, so a line after the first is usually current.
+void RingServer::receive_requests() {
+  std::erase_if(polled_rings_, [this](std::size_t index) {
+    const Ring& ring = rings_[index];
+    if (ring.issuer == Incarnation::none) return true;
+    const std::byte* const line = get_request_line(index, ring.next_sequence);
+    if (load_cached_word(line) != RequestLine::make_tag(ring.issuer, ring.next_sequence))
+      return true;
+    Command hint{};
+    native::load_cached_bytes(line + offsetof(RequestLine, commands),
+                              std::as_writable_bytes(std::span(&hint, 1)));
+    __builtin_prefetch(device_.get_address(PoolOffset{0}) + hint.offset);
+    for (std::uint64_t count = 0; count <= hint.following_line_count % kDataRingLineCount; ++count)
+      __builtin_prefetch(get_request_line(index, ring.next_sequence + 1 + count));
+    return false;
+  });
+  lines_.clear();
+  payload_bytes_ = 0;
+  for (const std::size_t index : polled_rings_) {
+    poller_.mark_active(index);
+    while (lines_.size() < kMaxRoundLineCount && receive_line(index)) {
+    }
+  }
+}
+
+bool RingServer::receive_line(std::size_t ring_index) {
+  Ring& ring = rings_[ring_index];
+  const std::byte* const address = get_request_line(ring_index, ring.next_sequence);
+  const std::uint64_t tag = RequestLine::make_tag(ring.issuer, ring.next_sequence);
+  if (load_cached_word(address) != tag) return false;
+  const auto line = load_cached_line<RequestLine>(address);
+  if (!line.is_valid(tag)) return false;
+  const RingId id = RingId::from_index(ring_index);
+  const std::size_t previous_payload_bytes = payload_bytes_;
+  for (const Command& command : line.commands) {
+    __builtin_prefetch(device_.get_address(PoolOffset{0}) + command.offset);
+    if (command.kind == to_integer(kWriteKind) && !receive_payload(id.node_id, command)) {
+      payload_bytes_ = previous_payload_bytes;
+      return false;
+    }
+  }
+  ring.prefetched_line_count = line.commands[0].following_line_count + 1U;
+  lines_.push_back({line.commands, ring.issuer, id.kind, ring.next_sequence++});
+  return true;
+}
+
+bool RingServer::receive_payload(NodeId node_id, const Command& command) {
+  const auto [position, size] = std::bit_cast<PayloadRange>(command.operand);
+  if (std::uint64_t{position} + size > kPayloadRingBytes || size > payload_.size() - payload_bytes_)
+    return false;
+  const std::byte* const source =
+      options_.file_memory + layout_.get_payload_ring(node_id) + position;
+  const MutableBytes copy = std::span(payload_).subspan(payload_bytes_, size);
+  native::load_cached_bytes(source, copy);
+  // The next attempt and the ring's next lap then find current lines, after the next poll's fence.
+  if (!RACKPOOL_MUTANT(skip_payload_flush)) model_.flush_range(source, size);
+  if (!RACKPOOL_MUTANT(skip_payload_checksum) && hash_bytes(copy) != command.expected) return false;
+  payload_bytes_ += size;
+  return true;
+}
+
+std::uint64_t RingServer::execute_command(Incarnation issuer, const Command& command,
+                                          Bytes& payload) {
+  WordOperation operation = command.get_operation();
+  if (command.is_ordered == 0) executor_.get_memory().begin_batch();
+  if (operation.kind == kWriteKind) {
+    const std::size_t size = std::bit_cast<PayloadRange>(operation.operand).size;
+    executor_.write_lines(issuer, {operation.offset, payload.first(size)});
+    payload = payload.subspan(size);
+    if (!executor_.is_attached(issuer)) operation.result = kAllOnes;
+  } else if (operation.kind == kRevokeKind || operation.kind == kDetachKind) {
+    if (!executor_.is_attached(issuer)) return kAllOnes;
+    const Incarnation target{operation.operand};
+    if (!device_.has_port(target)) return 0;
+    // Only across hosts can a revoked node have dirty lines that land later.
+    operation.kind == kRevokeKind ? executor_.finish_revocation(target, !model_.is_coherent())
+                                  : executor_.detach(target);
+    close_rings_if_detached(get_node_id(target));
+  } else {
+    executor_.execute(issuer, operation);
+  }
+  if (operation.result == kAllOnes) close_rings_if_detached(get_node_id(issuer));
+  return operation.result;
+}
+
+bool RingServer::serve_host_request(std::size_t index) {
+  const std::byte* const line = get_host_request_line(index);
+  if (load_cached_word(line + offsetof(HostRequest, nonce)) == served_nonces_[index]) return false;
+  const auto request = load_cached_message<HostRequest>(line);
+  if (!request || std::exchange(served_nonces_[index], request->nonce) == request->nonce ||
+      to_integer(request->node_id) >= options_.geometry.port_count) {
+    return false;
+  }
+  const NodeId node_id = request->node_id;
+  const PortWord port = executor_.load_port(node_id);
+  switch (request->kind) {
+    case HostRequest::Kind::attach:
+      if (compute_next_incarnation(node_id, port) == request->incarnation &&
+          executor_.attach(node_id, request->operand, request->host)) {
+        poller_.remove_port(node_id);
+        poller_.add_port(node_id);
+        for (const RingKind kind : {RingKind::lease, RingKind::data})
+          rings_[RingId{node_id, kind}.get_index()] = {.issuer = request->incarnation};
+      }
+      break;
+    case HostRequest::Kind::release:
+      if (port.incarnation == request->incarnation) executor_.release_port(port.incarnation);
+      break;
+    case HostRequest::Kind::detach:
+      if (port.incarnation == request->incarnation) executor_.detach(port.incarnation);
+      break;
+    case HostRequest::Kind::set_faults:
+      executor_.set_faults(node_id, {request->operand});
+      break;
+  }
+  close_rings_if_detached(node_id);
+  return true;
+}
+
+void RingServer::close_rings_if_detached(NodeId node_id) {
+  Ring& lease_ring = rings_[RingId{node_id, RingKind::lease}.get_index()];
+  if (executor_.is_attached(lease_ring.issuer)) return;
+  lease_ring.issuer = Incarnation::none;
+  rings_[RingId{node_id, RingKind::data}.get_index()].issuer = Incarnation::none;
+  poller_.remove_port(node_id);
+  has_ended_port_ = true;
+}
+
+}  // namespace rackpool::ring

@@ -1,0 +1,123 @@
+// The executor's end of the rings. It executes their requests in rounds, and keeps all its state in
+// the pool, so that nodes notice a restart only as a delay.
+#pragma once
+
+#include "core/base/worker.h"
+#include "core/fabric/executor/executor.h"
+#include "core/fabric/tcp/spin_policy.h"
+#include "core/fabric/transport/ring/redo_log.h"
+#include "core/fabric/transport/ring/ring_poller.h"
+
+namespace rackpool::ring {
+
+struct RingServerOptions {
+  // The first byte of a writable mapping of the pool file, which has no other writer.
+  std::byte* file_memory;
+  Geometry geometry;
+  Runtime& runtime;
+  // Whether the process of an attached incarnation has certainly ended.
+  std::function<bool(Incarnation)> has_ended;
+  // See WriteSession. Once it returns false, the server sends no further response.
+  std::function<bool()> record_progress;
+  // Called on the serving thread, after a round that has detached or revoked a port.
+  std::function<void()> on_port_ended = [] {};
+};
+
+class RingServer {
+ public:
+  // Completes the last round of its predecessor.
+  explicit RingServer(RingServerOptions options);
+  ~RingServer() { stop_serving(); }
+
+  // Serves on a thread of its own.
+  void start_serving();
+  // Returns after the current round. Serving cannot start again.
+  void stop_serving();
+  // These two are thread-safe. The count increases unless the serving thread hangs.
+  [[nodiscard]] std::uint64_t get_poll_count() const { return published_poll_count_.load(); }
+  [[nodiscard]] bool is_pool_stale() const { return is_pool_stale_.load(); }
+
+ private:
+  struct Ring {
+    // Incarnation::none unless the ring is served.
+    Incarnation issuer = Incarnation::none;
+    std::uint64_t next_sequence = 0;
+    // The lines from this one to `next_sequence` are consumed, but still in this host's cache.
+    std::uint64_t first_cached_sequence = 0;
+    // How many lines from `next_sequence` on may have been prefetched before they were written.
+    std::uint64_t prefetched_line_count = 1;
+  };
+  struct ReceivedLine {
+    std::array<Command, kCommandsPerLine> commands;
+    Incarnation issuer;
+    RingKind ring_kind;
+    std::uint64_t sequence;
+  };
+  enum class Activity { none, lease, data };
+
+  void recover_state();
+  void recover_ring(RingId id, Incarnation issuer);
+  // Each is a step of `thread_`, and returns how long to sleep before the next one.
+  [[nodiscard]] Duration serve_with_doorbells();
+  [[nodiscard]] Duration serve_by_polling();
+  [[nodiscard]] Duration count_busy_round();
+  // Selects the rings that the next round reads and invalidates their lines, with a full fence.
+  void begin_poll(bool should_poll_all);
+  Activity serve_round();
+  void commit_round();
+  // Returns false, and ends the service, if the pool file is stale.
+  bool commit_progress();
+
+  [[nodiscard]] const std::byte* get_request_line(std::size_t ring_index,
+                                                  std::uint64_t sequence) const {
+    return options_.file_memory + layout_.get_request(RingId::from_index(ring_index), sequence);
+  }
+  [[nodiscard]] const std::byte* get_host_request_line(std::size_t index) const {
+    return options_.file_memory + layout_.get_host_request(index);
+  }
+  void receive_requests();
+  // Returns whether it has appended the ring's next line to `lines_`.
+  [[nodiscard]] bool receive_line(std::size_t ring_index);
+  // Appends the lines of a write to `payload_`. Returns false if they have not arrived intact.
+  [[nodiscard]] bool receive_payload(NodeId node_id, const Command& command);
+  // Removes the lines of a write from `payload`.
+  [[nodiscard]] std::uint64_t execute_command(Incarnation issuer, const Command& command,
+                                              Bytes& payload);
+  // Returns whether the line held a new request.
+  bool serve_host_request(std::size_t index);
+  // Ends the service of the port's rings, unless their incarnation is attached.
+  void close_rings_if_detached(NodeId node_id);
+
+  RingServerOptions options_;
+  RingLayout layout_{options_.geometry};
+  MemoryModel model_{options_.geometry};
+  Device device_{options_.file_memory + layout_.address_space, options_.geometry};
+  Executor<Round> executor_{device_};
+  RedoLog log_{options_.file_memory, layout_, model_};
+  Doorbells doorbells_{options_.file_memory, layout_};
+  RingPoller poller_{options_.geometry.port_count, model_.is_coherent() ? &doorbells_ : nullptr};
+  std::vector<Ring> rings_ = std::vector<Ring>(options_.geometry.port_count * kRingKindCount);
+  std::array<std::uint64_t, kHostRequestLineCount> served_nonces_{};
+
+  // The current round.
+  std::vector<std::size_t> polled_rings_;
+  std::size_t first_polled_host_line_ = 0;
+  std::size_t polled_host_line_count_ = 0;
+  std::vector<ReceivedLine> lines_;
+  // A private copy, because a node can still change its ring after the verification.
+  std::vector<std::byte> payload_;
+  std::size_t payload_bytes_ = 0;
+  std::vector<Response> responses_;
+  bool has_ended_port_ = false;
+
+  std::uint64_t busy_round_count_ = 0;
+  tcp::SpinPolicy spin_policy_;
+  // For polling: set while no request has arrived since then.
+  std::optional<TimePoint> idle_start_;
+  bool has_slept_ = true;
+  std::atomic<std::uint64_t> published_poll_count_{0};
+  std::atomic<bool> is_pool_stale_{false};
+  Worker thread_{options_.runtime};
+};
+
+}  // namespace rackpool::ring

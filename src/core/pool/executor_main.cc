@@ -1,0 +1,70 @@
+// rackpool-executor: the executor of a `file` pool. It is not a part of the library's code: the
+// library contains its executable file, and starts it as executor_launcher.h describes.
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "core/base/parallel.h"
+#include "core/fabric/transport/file/executor_launcher.h"
+#include "core/fabric/transport/file/file_executor.h"
+#include "core/pool/pool_counters.h"
+
+namespace rackpool {
+namespace {
+
+// The process serves every node, so it drops what it has inherited from the one that started it.
+void reset_process_state() {
+  prctl(PR_SET_NAME, kExecutorName);
+  // A core dump would hold every tenant's bytes.
+  prctl(PR_SET_DUMPABLE, 0);
+  dup2(STDIN_FILENO, STDOUT_FILENO);
+  dup2(STDIN_FILENO, STDERR_FILENO);
+  closefrom(STDERR_FILENO + 1);
+  std::ignore = chdir("/");
+  // A signal to a whole cgroup or login session must let the nodes leave first.
+  sigset_t signals;
+  sigfillset(&signals);
+  sigdelset(&signals, SIGBUS);
+  pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_OTHER, &parameters);
+  // A cpuset still limits the result.
+  cpu_set_t cores;
+  std::memset(&cores, 0xff, sizeof cores);
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
+// The fabric does not depend on the settings of the layers above, and each join reports invalid
+// ones.
+Status prepare_file(const PoolFile& file) {
+  return Layout::parse(file.get_geometry()) ? raise_tokens_of_stopped_file(file) : Status{};
+}
+
+// The launcher reads only the first one.
+void send_start_response(const Status& status) {
+  ExecutorStartResponse response;
+  if (!status) {
+    response.outcome = ExecutorStartResponse::Outcome::failed;
+    response.error_code = status.error().code;
+    status.error().message.copy(response.text.data(), response.text.size() - 1);
+  }
+  send(STDIN_FILENO, &response, sizeof response, MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
+}  // namespace
+}  // namespace rackpool
+
+int main(int argc, char** argv) {
+  using namespace rackpool;
+  if (argc != 2) return 2;
+  reset_process_state();
+  const Status status = catch_exceptions(
+      [&] { return run_file_executor(argv[1], prepare_file, [] { send_start_response({}); }); });
+  send_start_response(status);
+  // The leak sanitizer's check at exit needs ptrace, which PR_SET_DUMPABLE has denied.
+  _exit(status ? 0 : 1);
+}
