@@ -1,10 +1,14 @@
 #!/usr/bin/env bash
-# Unpacks Debian's containerd 1.7 (trixie) and 2.x (sid) into build/tools, for the tests. It changes
-# neither the machine's packages nor its package lists.
+# Unpacks Debian's containerd 1.7 and 2 into build/tools, for the tests. It changes neither the
+# machine's packages nor its package lists.
 #
 # With --with-runc it also unpacks sid's runc, which pods in a user namespace need.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+
+# By series. No stable suite has containerd 2, and the others delete old versions. If no suite has
+# a pinned version any more, the script warns and takes the oldest remaining one of its series.
+declare -A pinned_versions=([1.7]=1.7.24 [2]=2.1.9)
 
 tools=$PWD/build/tools
 [[ -d $tools/containerd-1.7 && -d $tools/containerd-2 && ($# == 0 || -d $tools/runc/bin) ]] && exit 0
@@ -16,18 +20,23 @@ cd "$apt_directory"
 mkdir -p lists/partial
 # Debian's mirrors serve every suite, so use the one that the machine's own containerd comes from.
 mirror=$(apt-cache madison containerd | awk '$6 == "bookworm/main" { print $5; exit }')
-for suite in trixie sid; do
+for suite in trixie forky sid; do
   echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror $suite main"
 done >sources.list
 options=(-qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=-
   -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD" -o "APT::Sandbox::User=$(id -un)")
 apt-get "${options[@]}" update
 
-for entry in 1.7:trixie 2:sid; do
-  apt-get "${options[@]}" download "containerd/${entry#*:}"
+versions=$(apt-cache "${options[@]:1}" madison containerd | awk '{ print $3 }' | sort --version-sort)
+for series in "${!pinned_versions[@]}"; do
+  if ! version=$(grep -m 1 "^${pinned_versions[$series]}[~+-]" <<<"$versions"); then
+    version=$(grep -m 1 "^$series\." <<<"$versions")
+    echo "warning: Debian no longer has containerd ${pinned_versions[$series]}; using $version" >&2
+  fi
+  apt-get "${options[@]}" download "containerd=$version"
   dpkg --extract containerd_*.deb package
-  rm -rf containerd_*.deb "$tools/containerd-${entry%:*}"
-  mv package/usr/bin "$tools/containerd-${entry%:*}"
+  rm -rf containerd_*.deb "$tools/containerd-$series"
+  mv package/usr/bin "$tools/containerd-$series"
 done
 
 if [[ ${1:-} == --with-runc ]]; then

@@ -1,88 +1,73 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds, and runs the tests.
 #
-# Usage: scripts/test.sh [STAGE...]
+# Usage: scripts/test.sh [STAGE...] [--match REGEX] [--cores COUNT]
 #   unit     GoogleTest programs, the simulator with its mutants, and the Spin models
 #   system   whole programs: racks, containers, containerd, packages and torture
 #   address  the unit stage under the address and undefined-behaviour sanitizers
 #   thread   the unit stage under the thread sanitizer
-#   fuzz     each fuzzer for 30 seconds
+#   fuzz     a fixed number of inputs for each fuzzer
 #   kubelet  pods under a real kubelet, with faults; it needs micromamba
 # The default is every stage but kubelet. Tests that mount or run containers need root.
-set -euo pipefail
-cd "$(dirname "$0")/.."
+# tests/README.md describes the options and the schedule.
+set -uo pipefail
+cd "$(dirname "$0")/.." || exit
+source scripts/steps.bash
 
-# A test runs several processes and has deadlines, so it gets more than one core.
-job_count=$((($(nproc) + 2) / 3))
-
-run_ctest() {
-  ctest --test-dir "$1" --parallel "$job_count" --output-on-failure --no-tests=error "${@:2}"
-}
-
-declare -A sanitizers=([address]="address,undefined" [thread]=thread)
-
-# Clang builds these, so its warnings are errors too.
-build_with_sanitizers() {
-  cmake -S . -B "build/$1" -G Ninja --log-level=WARNING -DCMAKE_C_COMPILER=clang-19 \
-    -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS_RELEASE=-O1 \
-    -DRACKPOOL_SANITIZER="${sanitizers[$1]}"
-  nice cmake --build "build/$1" "${@:2}"
-}
-
-# Each stage repeats its build, and so reports the errors.
-prebuild_sanitizer_stages() {
-  for stage in "${stages[@]}"; do
-    [[ ! -v sanitizers[$stage] ]] || build_with_sanitizers "$stage" --parallel $((($(nproc) + 1) / 2))
-  done &>/dev/null
-}
-
-# Deadlines hold only on a machine that is not overloaded, so the tests that depend on one run
-# apart from those that compile or start large racks. Torture sizes its racks for the whole machine,
-# so nothing runs beside it.
-run_system_tests() {
-  scripts/install_containerd.sh
-  local torture=tests/system/test_torture.py
-  local pytest=(/usr/bin/python3 -m pytest --dist loadfile --ignore "$torture" tests/system)
-  prebuild_sanitizer_stages &
-  trap wait EXIT
-  "${pytest[@]}" --numprocesses "$(((3 * job_count + 3) / 4))" -m 'not deadline'
-  wait
-  "${pytest[@]}" --numprocesses "$(((job_count + 1) / 2))" -m deadline
-  /usr/bin/python3 -m pytest $torture
-}
-
-run_with_sanitizers() {
-  build_with_sanitizers "$1"
-  run_ctest "build/$1" --label-exclude models "${@:2}"
-}
-
-# A seed replays only if it takes the same steps with either compiler.
-compare_simulator_builds() {
-  local simulator=(bin/rackpool-simulator --seed-count 300 --print-cases)
-  diff <(cd build && "${simulator[@]}" | sed '$d') <(cd "$1" && "${simulator[@]}" | sed '$d')
-}
-
-stages=("$@")
+stages=()
+while (($# > 0)) && [[ $1 != -* ]]; do
+  if [[ ! $1 =~ ^(unit|system|address|thread|fuzz|kubelet)$ ]]; then
+    echo "unknown stage '$1'; the stages are unit, system, address, thread, fuzz and kubelet" >&2
+    exit 2
+  fi
+  stages+=("$1")
+  shift
+done
 ((${#stages[@]} > 0)) || stages=(unit system address thread fuzz)
-scripts/build.sh --with-tests
+
+# Torture and the fuzzers use it, so each commit tests new cases and repeats its own.
+commit=$(git rev-parse HEAD 2>/dev/null) || commit=1
+export RACKPOOL_TEST_SEED=${RACKPOOL_TEST_SEED:-$((16#${commit:0:7}))}
+echo "== RACKPOOL_TEST_SEED=$RACKPOOL_TEST_SEED"
+
+run_step packages scripts/install_packages.sh scripts/packages.txt scripts/test_packages.txt || exit
+
+# The builds run side by side, so that none leaves cores idle at its end. All of them end before
+# the first test starts.
+mkdir -p build
+job_count=$((($(nproc) + 1) / 2))
+declare -A build_pids
+start_build() {
+  run_step "build of $1" "${@:2}" &>"build/$1.log" &
+  build_pids[$1]=$!
+}
+wait_for_build() {
+  if wait "${build_pids[$1]}"; then
+    grep -E '^(== |warning: )' "build/$1.log"
+  else
+    grep -vE '^\[[0-9]+/[0-9]+\] ' "build/$1.log"
+    failed_steps+=("build-$1")
+    return 1
+  fi
+}
+
+echo "== Building; the logs are build/*.log"
+start_build release scripts/build.sh --with-tests
 for stage in "${stages[@]}"; do
-  echo "== Stage $stage, after $SECONDS s"
   case $stage in
-    unit) run_ctest build ;;
-    system) run_system_tests ;;
-    address)
-      run_with_sanitizers address
-      compare_simulator_builds build/address
-      ;;
-    # This sanitizer cannot map 4 TB, and its own locks delay the lease threads of a process with
-    # hundreds of busy threads.
-    thread) run_with_sanitizers thread -E 'FourTerabytes|ThirtyTwoNodes|OverloadTest' ;;
-    fuzz) tests/fuzz/run.sh ;;
-    kubelet) tests/kubernetes/run.sh ;;
-    *)
-      echo "unknown stage '$stage'; the stages are unit, system, address, thread, fuzz and kubelet" >&2
-      exit 2
-      ;;
+    system) start_build system scripts/install_containerd.sh ;;
+    address | thread | fuzz) start_build "$stage" scripts/build_sanitized.sh "$stage" -j $job_count ;;
   esac
 done
-echo "== All stages passed in $SECONDS s"
+scheduled_stages=()
+for stage in "${stages[@]}"; do
+  if [[ -v build_pids[$stage] ]]; then wait_for_build "$stage" || continue; fi
+  [[ $stage == kubelet ]] || scheduled_stages+=("$stage")
+done
+wait_for_build release || exit_with_summary
+
+if ((${#scheduled_stages[@]} > 0)); then
+  run_step tests /usr/bin/python3 scripts/test_runner/main.py "${scheduled_stages[@]}" "$@"
+fi
+[[ ${stages[*]} != *kubelet* ]] || run_step kubelet tests/kubernetes/run.sh
+exit_with_summary

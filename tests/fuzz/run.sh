@@ -2,8 +2,7 @@
 # Builds the fuzzers with the address and undefined-behaviour sanitizers, and runs them side by side.
 #
 # Usage: tests/fuzz/run.sh [SECONDS [NAME...]]
-# The default is 30 seconds of each NAME_fuzzer.cc. The corpora grow in build/fuzz/corpus, and a
-# failing input is written to build/fuzz/NAME-crash-*. tests/fuzz/seeds/NAME adds further seeds.
+# The default is 30 seconds of each NAME_fuzzer.cc. The corpora grow in build/fuzz/corpus.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -14,24 +13,11 @@ if ((${#names[@]} == 0)); then
 fi
 
 build=build/fuzz
-cmake -S . -B $build -G Ninja --log-level=WARNING -DCMAKE_C_COMPILER=clang-19 \
-  -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS_RELEASE=-O1 \
-  -DRACKPOOL_SANITIZER=address,undefined -DRACKPOOL_FUZZ=ON
-cmake --build $build --target fuzzers
-$build/bin/write_fuzz_seeds $build/corpus
-
-# A fuzzer that crashes cannot remove its temporary files.
-TMPDIR=$(mktemp -d)
-export TMPDIR
-trap 'rm -rf "$TMPDIR"' EXIT
+scripts/build_sanitized.sh fuzz
 
 process_ids=()
 for name in "${names[@]}"; do
-  corpora=("$build/corpus/$name")
-  mkdir -p "${corpora[0]}"
-  if [[ -d tests/fuzz/seeds/$name ]]; then corpora+=("tests/fuzz/seeds/$name"); fi
-  "$build/bin/${name}_fuzzer" -max_total_time="$duration_s" -timeout=60 \
-    -artifact_prefix="$build/$name-" "${corpora[@]}" >"$build/$name.log" 2>&1 &
+  tests/fuzz/run_fuzzer.sh "$name" $build/corpus -max_total_time="$duration_s" &>"$build/$name.log" &
   process_ids+=($!)
 done
 

@@ -17,7 +17,7 @@ sys.path.append(str(SOURCE_DIRECTORY / "scripts"))
 from guest_commands import TIMING_OPTIONS, Host, run_on_hosts  # noqa: E402
 from guests import HOST_ADDRESS, start_guests  # noqa: E402
 
-pytestmark = [needs_root, pytest.mark.deadline,
+pytestmark = [needs_root, pytest.mark.deadline, pytest.mark.job_count(3),
               pytest.mark.skipif(IS_SANITIZED, reason="too slow under emulation")]
 
 FILE_BYTES = random.Random(0).randbytes(64 << 10)

@@ -29,7 +29,8 @@ def build_clients(tmp_path, *definitions):
     shutil.copytree(CLIENTS, tmp_path / "project")
     run_program("cmake", "-S", tmp_path / "project", "-B", tmp_path / "build", "-GNinja",
                 *definitions)
-    run_program("cmake", "--build", tmp_path / "build")
+    run_program("chrt", "--idle", "0", "cmake", "--build", tmp_path / "build", "--parallel",
+                str(min(os.cpu_count(), 8)), CCACHE_BASEDIR=tmp_path)
     return tmp_path / "build"
 
 
@@ -81,7 +82,8 @@ def test_fetch_content_builds_only_the_core(rack, tmp_path):
     git = ["git", "-C", repository, "-c", "user.name=test", "-c", "user.email=test@localhost"]
     for arguments in (["init", "-b", "main"], ["add", "."], ["commit", "-m", "Test"]):
         run_program(*git, *arguments)
-    build = build_clients(tmp_path, f"-DRACKPOOL_URL=file://{repository}")
+    build = build_clients(tmp_path, f"-DRACKPOOL_URL=file://{repository}",
+                          "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache")
     assert not re.search(r"(?im)^\w*(fuse|grpc|curl)", (build / "CMakeCache.txt").read_text())
     check_clients(rack, build)
     shutil.rmtree(build)

@@ -11,6 +11,9 @@ import pytest
 
 from rack_driver import EXIT_CORRUPT, EXIT_OTHER, EXIT_USAGE, RACKPOOL, wait_until
 
+pytestmark = pytest.mark.deadline
+
+SEED = os.environ.get("RACKPOOL_TEST_SEED")
 CORE_COUNT = len(os.sched_getaffinity(0))
 OPERATIONS_PER_S = min(400 * CORE_COUNT, 10_000)
 RECORD = struct.Struct("qqQQQQQHBBBBBB")
@@ -23,18 +26,21 @@ def run_torture(*arguments):
 
 
 def expect_pass(report_path, *arguments):
-    result = run_torture(*arguments, "--report", report_path)
+    seed_options = ["--seed", SEED] if SEED and arguments[0] != "check" else []
+    result = run_torture(*arguments, *seed_options, "--report", report_path)
     print(result.stderr, result.stdout)
     assert result.returncode == 0 and result.stdout.endswith("PASSED\n")
     return json.loads(report_path.read_text())
 
 
+@pytest.mark.cores(10)
 @pytest.mark.parametrize("transport, node_count", [
     pytest.param("file", min(32, 4 * CORE_COUNT), id="file-32"),
-    pytest.param("file", 1000 if CORE_COUNT >= 32 else 12 * CORE_COUNT, id="file-1000"),
+    pytest.param("file", 1000 if CORE_COUNT >= 32 else 12 * CORE_COUNT, id="file-1000",
+                 marks=pytest.mark.exclusive),
     pytest.param("native", min(32, 4 * CORE_COUNT), id="native-32"),
     pytest.param("tcp", min(32, 4 * CORE_COUNT), id="tcp-32"),
-    pytest.param("tcp", min(256, 8 * CORE_COUNT), id="tcp-256")])
+    pytest.param("tcp", min(256, 8 * CORE_COUNT), id="tcp-256", marks=pytest.mark.exclusive)])
 def test_rack_keeps_every_promise(tmp_path, transport, node_count):
     report = expect_pass(tmp_path / "report.json", "--nodes", node_count, "--transport", transport,
                          "--duration", "15s", "--operations-per-s", OPERATIONS_PER_S)

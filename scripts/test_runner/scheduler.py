@@ -1,0 +1,76 @@
+"""Runs jobs side by side, longest first, within the machine's cores and memory.
+
+A job in real time reserves cores for its bursts. Jobs in virtual time run at idle priority on the
+cores that the others leave unused on average, so they delay no deadline.
+"""
+
+import collections
+import os
+from collections.abc import Callable, Iterator
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
+
+from costs import Cost
+from execution import Result, run_job
+from jobs import Job
+
+# A job in real time reserves this multiple of its mean load.
+BURST_FACTOR = 1.5
+MIN_CORE_COUNT = 0.75
+MIN_CORE_COUNT_WITH_DEADLINE = 2
+# The other half is for the pools in /dev/shm and for the many small processes.
+MEMORY_GIB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / (1 << 30) / 2
+
+
+@dataclass(frozen=True)
+class Demand:
+    job: Job
+    reserved_core_count: float
+    mean_core_count: float
+    memory_gib: float
+
+
+def compute_demand(job: Job, cost: Cost, core_count: int, memory_gib: float) -> Demand:
+    """Limits each figure to the machine's, so that every job can run alone."""
+    if job.is_exclusive:
+        return Demand(job, core_count, core_count, memory_gib)
+    if job.uses_virtual_time:
+        reserved_count, mean_count = 0.0, max(cost.mean_core_count, job.declared_core_count, 1)
+    else:
+        mean_count = cost.mean_core_count
+        reserved_count = max(BURST_FACTOR * mean_count, job.declared_core_count,
+                             MIN_CORE_COUNT_WITH_DEADLINE if job.has_deadline else MIN_CORE_COUNT)
+    return Demand(job, min(reserved_count, core_count), min(mean_count, core_count),
+                  min(cost.memory_gib, memory_gib))
+
+
+def run_jobs(jobs: list[Job], costs: dict[str, Cost], core_count: int,
+             memory_gib: float = MEMORY_GIB,
+             run: Callable[[Job], Result] = run_job) -> Iterator[Result]:
+    """Yields the result of each job when it ends."""
+    real_time, virtual_time, exclusive = (collections.deque[Demand]() for _ in range(3))
+    for job in sorted(jobs, key=lambda job: -costs.get(job.name, Cost()).duration_s):
+        queue = (exclusive if job.is_exclusive
+                 else virtual_time if job.uses_virtual_time else real_time)
+        queue.append(compute_demand(job, costs.get(job.name, Cost()), core_count, memory_gib))
+    running: dict[Future[Result], Demand] = {}
+
+    def can_start(demand: Demand) -> bool:
+        demands = [demand, *running.values()]
+        if demand.job.is_exclusive:
+            return not running
+        used_core_count = sum(entry.mean_core_count if demand.job.uses_virtual_time
+                              else entry.reserved_core_count for entry in demands)
+        return (used_core_count <= core_count
+                and sum(entry.memory_gib for entry in demands) <= memory_gib)
+
+    executor = ThreadPoolExecutor(max_workers=len(jobs) + 1)
+    while real_time or virtual_time or exclusive or running:
+        # No job passes the first of its queue, which would starve if it needs many cores.
+        for queue in (real_time, virtual_time, exclusive):
+            while queue and can_start(queue[0]):
+                demand = queue.popleft()
+                running[executor.submit(run, demand.job)] = demand
+        for future in wait(running, return_when=FIRST_COMPLETED).done:
+            del running[future]
+            yield future.result()
