@@ -119,6 +119,20 @@ class NativeRack {
                : memory_.kill_process(*target.main_task->process);
   }
 
+  // The failure leaves any subset of a round's lines, log, words or responses in the device.
+  void crash_server_inside_fence() {
+    RACKPOOL_COUNT_CASE("native.pool_process_crashed_inside_fence");
+    const HostedProcess previous = server_;
+    policy_.wait_for_step(
+        [&](const Task& task, std::uint32_t site, bool) {
+          return task.process == previous.main_task->process &&
+                 IncoherentMemory::is_inside_fence(site) && random_.draw_percent(10);
+        },
+        2ms);
+    memory_.crash_host(previous.host_index);
+    attempt_servers(previous.host_index, 0);
+  }
+
   void replace_server() {
     const HostedProcess previous = server_;
     switch (random_.draw_below(5)) {
@@ -231,7 +245,18 @@ class NativeRack {
     hosts.check_recovery();
   }
 
+  void inject_server_crashes() {
+    start_server_on_any_host();
+    nodes_.resize(3);
+    for (int round = 0; round < 24; ++round) {
+      run_nodes(48 * schedule_.round_trip,
+                [this](std::size_t host_index) { return host_index != server_.host_index; });
+      crash_server_inside_fence();
+    }
+  }
+
   void inject_faults() {
+    if (!has_node_faults_ && random_.draw_percent(50)) return inject_server_crashes();
     start_server_on_any_host();
     nodes_.resize(random_.draw_between(2, 4));
     const std::uint64_t server_fault_percent = random_.draw_from({0, 5, 25});

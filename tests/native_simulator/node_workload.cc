@@ -131,9 +131,11 @@ class NodeThread {
                             random_.draw_below(kSealBytes / kLineBytes) * kLineBytes;
     std::array<std::uint64_t, kWordsPerLine> words{};
     words.fill(slot_.published_word = random_.draw_bits());
-    // The repetitions fill the payload ring, and the load leaves an old copy in this host's cache.
-    const std::vector writes(random_.draw_from({1, 1, 6}),
-                             LineWrite{line, std::as_bytes(std::span(words))});
+    // Earlier contents fill the payload ring, and the load leaves an old copy in this host's cache.
+    const std::array<std::uint64_t, kWordsPerLine> earlier_words{random_.draw_bits()};
+    std::vector writes(random_.draw_from({0, 0, 0, 5}),
+                       LineWrite{line, std::as_bytes(std::span(earlier_words))});
+    writes.push_back({line, std::as_bytes(std::span(words))});
     std::array<std::uint64_t, kWordsPerLine> loaded{};
     port_.load(line, std::as_writable_bytes(std::span(loaded)));
     port_.store_and_flush(writes);

@@ -11,6 +11,7 @@ namespace rackpool::simulation {
 namespace {
 
 constexpr std::uint32_t kInstructionSite = 1U << 23;
+constexpr std::uint32_t kInsideFenceSite = 1;
 
 IncoherentMemory* instance = nullptr;
 
@@ -147,6 +148,10 @@ void IncoherentMemory::kill_process(Process& process) {
   for (SimulatedMapping* mapping : mappings_) {
     if (&mapping->process == &process) mapping->close();
   }
+}
+
+bool IncoherentMemory::is_inside_fence(std::uint32_t site) {
+  return site >> 4 == (kInstructionSite >> 4 | kInsideFenceSite);
 }
 
 void IncoherentMemory::crash_host(std::size_t host_index) {
@@ -293,7 +298,8 @@ void IncoherentMemory::fence(bool completes_flushes) {
     const BufferedWord word = words.back();
     words.pop_back();
     land_buffered_word(word);
-    if (random_.draw_below(words.size() + 1) < 2) take_step(1, *word.mapping, word.position);
+    if (random_.draw_below(words.size() + 1) < 2)
+      take_step(kInsideFenceSite, *word.mapping, word.position);
   }
   if (!completes_flushes) return;
   for (const auto& [host, line_index] : std::exchange(core.pending_flushes, {})) {

@@ -41,6 +41,8 @@ class IncoherentMemory {
 
   void kill_process(Process& process);
   // Kills the host's processes, loses a random part of their stores, and starts a new boot.
+  // Whether a step at `site` lies between two stores that one fence completes.
+  [[nodiscard]] static bool is_inside_fence(std::uint32_t site);
   void crash_host(std::size_t host_index);
   void set_host_frozen(std::size_t host_index, bool is_frozen);
   // Until the host's next boot, its stores are dropped, and its loads return zeros, all-ones or the

@@ -61,9 +61,8 @@ class Executor {
   void write_lines(Incarnation issuer, const LineWrite& write) {
     if (!device_.is_line_range(write.offset, write.bytes.size())) return detach(issuer);
     const std::uint64_t segment_bytes = device_.get_geometry().get_segment_bytes();
-    for (std::uint64_t done = 0; done < write.bytes.size();) {
+    for (std::uint64_t done = 0; done < write.bytes.size() && is_attached(issuer);) {
       const PoolOffset offset = write.offset + done;
-      if (!RACKPOOL_MUTANT(write_lines_of_revoked_port) && !is_attached(issuer)) return;
       if (!can_write_segment(issuer, offset)) return detach(issuer);
       const std::uint64_t size = std::min(
           write.bytes.size() - done, segment_bytes - (to_integer(offset) & (segment_bytes - 1)));

@@ -44,6 +44,8 @@ void Round::add_write(Word& word) {
 }
 
 std::span<const WordWrite> Round::finish_round() {
+  if (std::exchange(has_stored_lines_, false) && !RACKPOOL_MUTANT(write_log_before_lines))
+    model_.fence_stores();
   writes_.clear();
   for (Stage& stage :
        std::span(stages_).first(std::min<std::size_t>(stage_count_, stages_.size()))) {

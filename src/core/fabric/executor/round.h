@@ -1,5 +1,5 @@
-// One round of a single-threaded executor, in private memory: its view of the pool's words, and the order in
-// which its changes must become visible.
+// One round of a single-threaded executor, in private memory: its view of the pool's words, and the
+// order in which its changes must become visible.
 //
 // Nodes load words directly, and the stores between two fences land in any order. So each access
 // gets a stage: later than that of an access that it must follow, and no earlier than that of the
@@ -57,9 +57,10 @@ class Round {
     const Word& word = find_entry(offset);
     return word.offset == offset ? word.value : load_current_word(offset);
   }
-  // Lines are stored at once, so the fence after the log makes them visible before every word of
-  // the round. They are not logged: a successor that finds no log executes the requests again.
+  // Lines are stored at once, and are not logged. They are visible before the round's log is, and a
+  // successor that finds no log executes their requests again.
   void store_lines(const LineWrite& write) {
+    has_stored_lines_ = true;
     map_pages(memory_.subspan(to_integer(write.offset), write.bytes.size()));
     model_.store_lines(&memory_[to_integer(write.offset)], write.bytes);
   }
@@ -93,6 +94,7 @@ class Round {
 
   MutableBytes memory_;
   MemoryModel model_;
+  bool has_stored_lines_ = false;
   // By region. This host may have cached a word while another served the pool. After one flush its
   // copies stay current, because it is the only writer.
   std::vector<bool> is_flushed_;
