@@ -3,6 +3,7 @@
 
 #include "core/base/errors.h"
 #include "registry/client_fixture.h"
+#include "services/registry/proxy_environment.h"
 
 namespace rackpool::registry::testing {
 namespace {
@@ -11,8 +12,8 @@ namespace {
 class ProxyTest : public ClientFixture {
  protected:
   ProxyTest() {
-    for (const char* name : {"http_proxy", "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY",
-                             "no_proxy", "NO_PROXY"}) {
+    for (const char* name : {"http_proxy", "HTTP_PROXY", "https_proxy", "HTTPS_PROXY", "all_proxy",
+                             "ALL_PROXY", "no_proxy", "NO_PROXY"}) {
       const char* value = std::getenv(name);
       saved_environment_[name] = value ? std::optional<std::string>(value) : std::nullopt;
       ::unsetenv(name);
@@ -68,6 +69,61 @@ TEST_F(ProxyTest, HostInNoProxyBypassesTheProxy) {
   set_variable("no_proxy", "registry.localhost");
   EXPECT_THAT(read_blob(remote_host_), IsOk());
   EXPECT_TRUE(proxy_.list_requests().empty());
+}
+
+TEST_F(ProxyTest, UpperCaseVariableWithoutASchemeTakesPrecedence) {
+  options_.hosts[remote_host_].allow_plain_http = true;
+  set_variable("HTTP_PROXY", "user:password@" + proxy_.get_host());
+  set_variable("http_proxy", "http://" + registry_.get_host());
+  EXPECT_THAT(read_blob(remote_host_), IsOk());
+  EXPECT_EQ(proxy_.list_requests().at(0).get_header("proxy-authorization"),
+            "Basic dXNlcjpwYXNzd29yZA==");
+}
+
+TEST_F(ProxyTest, AllProxyIsIgnored) {
+  options_.hosts[remote_host_].allow_plain_http = true;
+  set_variable("all_proxy", proxy_url_);
+  set_variable("ALL_PROXY", proxy_url_);
+  EXPECT_THAT(read_blob(remote_host_), IsOk());
+  EXPECT_TRUE(proxy_.list_requests().empty());
+}
+
+// These two evaluate the variables only, and open no connection.
+TEST_F(ProxyTest, SocksProxyResolvesNames) {
+  set_variable("HTTPS_PROXY", "socks5://" + proxy_.get_host());
+  EXPECT_EQ(find_proxy(Url::parse("https://registry.example").value()),
+            "socks5h://" + proxy_.get_host());
+}
+
+TEST_F(ProxyTest, NoProxyPatternsMatchAsInGo) {
+  set_variable("HTTPS_PROXY", proxy_url_);
+  const std::vector<std::tuple<const char*, const char*, bool>> cases{
+      {"a.example", "a.example", true},
+      {"A.example", "b.a.example:5000", true},
+      {"a.example", "ba.example", false},
+      {".a.example", "b.a.example", true},
+      {".a.example", "a.example", false},
+      {"*.a.example", "b.a.example", true},
+      {"*.a.example", "a.example", false},
+      {"a.example:5000", "a.example:5000", true},
+      {"a.example:5000", "a.example:15000", false},
+      {"a.example:443", "a.example", true},
+      {"b.example, *", "a.example", true},
+      {", :443,/8,[", "a.example", false},
+      {"192.0.2.1", "192.0.2.1:5000", true},
+      {"192.0.2.1:5000", "192.0.2.1", false},
+      {"2.1", "192.0.2.1", false},
+      {"192.0.2.0/25", "192.0.2.127", true},
+      {"192.0.2.0/25", "192.0.2.128", false},
+      {"192.0.2.0/33", "192.0.2.0", false},
+      {"2001:db8::1", "[2001:db8:0::1]", true},
+      {"[2001:db8::1]:5000", "[2001:db8::1]:5000", true},
+      {"2001:db8::/32", "[2001:db8::1]", true}};
+  for (const auto& [patterns, host, is_direct] : cases) {
+    set_variable("NO_PROXY", patterns);
+    EXPECT_EQ(find_proxy(Url::parse(concatenate("https://", host)).value()).empty(), is_direct)
+        << patterns << " and " << host;
+  }
 }
 
 TEST_F(ProxyTest, LoopbackHostBypassesTheProxy) {

@@ -173,6 +173,19 @@ def test_large_configurations_do_not_multiply_the_nodes_memory(make_rack, regist
     assert get_peak_memory_bytes(pid) < 3 * single_peak_bytes
 
 
+def test_waiting_configurations_take_bounded_memory(make_rack, registry, start_process):
+    rack = make_rack(1, "32MiB", None)
+    image = replace_config(build_image([{"file": b"text"}]), b'"rootfs"',
+                           b'"padding": [' + b"1000," * (3 * MIB // 2) + b'0], "rootfs"')
+    references = [registry.push_image(f"app:{index}", image) for index in range(32)]
+    pid = rack.get_node_status(0)["pid"]
+    rack.run_command("pull", "-q", references[0])
+    single_peak_bytes = get_peak_memory_bytes(pid)
+    pulls = [start_process(rack.build_command("pull", "-q", reference)) for reference in references]
+    assert [wait_for_exit(pull, timeout_s=120) for pull in pulls] == [0] * len(pulls)
+    assert get_peak_memory_bytes(pid) < single_peak_bytes + 128 * MIB
+
+
 def build_sparse_layer(name, size):
     header = tarfile.TarInfo(name)
     header.size = 1

@@ -1,6 +1,7 @@
 """Which pages an image evicts, and how much a read of an evicted page downloads."""
 
 import json
+import os
 import random
 import subprocess
 import time
@@ -154,15 +155,17 @@ def test_load_does_not_evict_its_pooled_base_layer(make_rack, registry, command,
     assert registry.count_blob_bytes([base_layer.digest]) == base_layer.size
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
+@pytest.mark.xfail(raises=AssertionError, strict=True,
                    reason="A node serves a spilled span only to readers of the same repository.")
 def test_frame_larger_than_the_pool_is_refetched_once_for_all_repositories(make_rack, registry):
     rack = make_rack(2, "32MiB", None)
     image = build_image([build_layer({"data": generate_bytes(40 * MIB)}, "zstd")])
     roots = mount_evicted_image(rack, [registry.push_image(name, image) for name in ("a", "b")])
     registry.reset_counters()
-    readers = [subprocess.Popen(["tail", "-c1", root / "data"], stdout=subprocess.DEVNULL)
-               for root in roots]
-    if [reader.wait() for reader in readers] != [0, 0]:
-        pytest.fail("a read of the evicted page failed")
+    # The first fetch puts only its own pages into the pool.
+    for root, offset in zip(roots, [40 * MIB - 1, 30 * MIB]):
+        with open(root / "data", "rb") as file:
+            os.pread(file.fileno(), 1, offset)
+    # The registry logs a response when it has ended.
+    time.sleep(1)
     assert registry.count_blob_bytes() < 1.5 * image.layer_bytes

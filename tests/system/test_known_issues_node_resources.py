@@ -78,7 +78,7 @@ def test_id_mapped_mounts_count_towards_the_tenants_share(create_rack, registry,
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="it decompresses over 1 GiB")
-@pytest.mark.xfail(raises=AssertionError, strict=False,
+@pytest.mark.xfail(raises=AssertionError, strict=True,
                    reason="The page buffer keeps only the latest 256 MiB.")
 def test_span_above_the_page_buffer_is_fetched_at_most_twice(make_rack, registry):
     def build_page(index):

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "core/base/units.h"
+
 namespace rackpool::registry {
 namespace {
 
@@ -38,7 +40,9 @@ constexpr std::array<Network, 15> kInternalNetworks{{
     {"fec0::", 10, AddressScope::private_network},
 }};
 
-std::optional<Address> parse_address(const std::string& text) {
+std::optional<Address> parse_address(std::string text) {
+  if (text.starts_with('[') && text.ends_with(']')) text = text.substr(1, text.size() - 2);
+  text.resize(std::min(text.find('%'), text.size()));
   const std::string mapped = text.find(':') == std::string::npos ? "::ffff:" + text : text;
   Address address{};
   if (::inet_pton(AF_INET6, mapped.c_str(), address.data()) != 1) return std::nullopt;
@@ -55,13 +59,26 @@ bool contains_address(const Network& network, const Address& address) {
 
 }  // namespace
 
-AddressScope get_address_scope(std::string address) {
-  if (address.starts_with('[')) address = address.substr(1, address.size() - 2);
-  const std::optional<Address> parsed = parse_address(address.substr(0, address.find('%')));
+AddressScope get_address_scope(const std::string& address) {
+  const std::optional<Address> parsed = parse_address(address);
   for (const Network& network : kInternalNetworks) {
     if (parsed && contains_address(network, *parsed)) return network.scope;
   }
   return AddressScope::global;
+}
+
+bool is_address(const std::string& text) { return parse_address(text).has_value(); }
+
+bool is_address_in_network(const std::string& address, const std::string& network) {
+  const std::size_t slash = network.find('/');
+  const std::string prefix = network.substr(0, slash);
+  const unsigned address_bits = prefix.find(':') == std::string::npos ? 32 : 128;
+  const Result<unsigned> prefix_bits = slash == std::string::npos
+                                           ? address_bits
+                                           : parse_integer<unsigned>(network.substr(slash + 1));
+  const std::optional<Address> parsed = parse_address(address);
+  return parsed && is_address(prefix) && prefix_bits && *prefix_bits <= address_bits &&
+         contains_address({prefix.c_str(), 128 - address_bits + *prefix_bits}, *parsed);
 }
 
 }  // namespace rackpool::registry

@@ -15,6 +15,10 @@ enum class AddressScope {
 
 // `address` is an IPv4 or IPv6 address, with or without brackets. Any other text, such as a host
 // name, is `global`.
-[[nodiscard]] AddressScope get_address_scope(std::string address);
+[[nodiscard]] AddressScope get_address_scope(const std::string& address);
+
+[[nodiscard]] bool is_address(const std::string& text);
+// `network` is one address, or ADDRESS/PREFIX_LENGTH. Returns false if either text is invalid.
+[[nodiscard]] bool is_address_in_network(const std::string& address, const std::string& network);
 
 }  // namespace rackpool::registry

@@ -5,6 +5,7 @@
 #include "services/registry/endpoint_client.h"
 #include "services/registry/parse_limiter.h"
 #include "services/registry/stalled_endpoints.h"
+#include "services/registry/text_limiter.h"
 
 namespace rackpool::registry {
 namespace {
@@ -172,6 +173,15 @@ struct Client::State {
         return request.selection->excluded_indexes.contains(endpoint.index);
       });
     }
+    if (request.resource.starts_with("manifests/") &&
+        request.resource.find(':') == std::string::npos) {
+      std::erase_if(endpoints,
+                    [](const Endpoint& endpoint) { return !endpoint.entry.can_resolve; });
+      if (endpoints.empty()) {
+        return make_error(ErrorCode::invalid_argument,
+                          context + ": hosts.toml has no server with the capability resolve");
+      }
+    }
     // A blob is the same at every endpoint, whereas the first one decides what a tag names.
     if (request.resource.starts_with("blobs/")) {
       for (const Endpoint& endpoint : stalled_endpoints.list_alternatives(endpoints)) {
@@ -255,8 +265,8 @@ struct Client::State {
                                   const std::string& resource,
                                   const std::optional<Descriptor>& descriptor,
                                   DocumentDownload::Options limits,
-                                  const std::stop_token& stop_token, const DocumentCache* cache,
-                                  bool is_root = false) {
+                                  const std::stop_token& stop_token, TextLimiter::Permit& permit,
+                                  const DocumentCache* cache, bool is_root = false) {
     std::span<const std::string> urls;
     if (descriptor) {
       const ContentDigest& digest = descriptor->digest;
@@ -276,6 +286,9 @@ struct Client::State {
         return cache->find_document(digest, /*is_root=*/true);
       };
     }
+    limits.wait_for_memory = [&](std::size_t size) {
+      return size <= ParseLimiter::kMaxSmallDocumentBytes || permit.acquire(stop_token);
+    };
     DocumentDownload download(std::move(limits));
     Status status = fetch_from_endpoints({reference.repository, keychain, resource, download,
                                           stop_token, urls, /*needs_new_token=*/is_root},
@@ -299,22 +312,24 @@ struct Client::State {
   }
 
   // Without `descriptor`, fetches the tag of `reference`.
-  Result<Document> fetch_manifest_document(
-      const Reference& reference, const std::optional<Descriptor>& descriptor,
-      const Keychain& keychain, const std::stop_token& stop_token, const std::string& tenant,
-      const DocumentCache* cache = nullptr, bool is_root = false) {
+  Result<Document> fetch_manifest_document(const Reference& reference,
+                                           const std::optional<Descriptor>& descriptor,
+                                           const Keychain& keychain,
+                                           const std::stop_token& stop_token,
+                                           TextLimiter::Permit& permit, const DocumentCache* cache,
+                                           bool is_root) {
     const std::string name = descriptor ? descriptor->digest.to_string() : reference.tag;
     DocumentDownload::Options limits{std::string(kManifestTypes), kMaxManifestBytes};
     // No digest distinguishes the manifest of a tag from an error page with status 200.
     if (!descriptor) {
       limits.check_text = [&](std::string_view text) -> Status {
-        const auto manifest = parse_manifest_with_permit(text, tenant, stop_token);
+        const auto manifest = parse_manifest_with_permit(text, permit.get_tenant(), stop_token);
         if (manifest || has_error(manifest, ErrorCode::not_found)) return {};
         return tl::unexpected(manifest.error());
       };
     }
     return fetch_document(reference, keychain, "manifests/" + name, descriptor, std::move(limits),
-                          stop_token, cache, is_root);
+                          stop_token, permit, cache, is_root);
   }
 
   Status fetch_blob(const Repository& repository, const Keychain& keychain, const Descriptor& blob,
@@ -344,13 +359,13 @@ struct Client::State {
   // Follows indexes down to the platform's manifest, and stores its digest in `image`.
   Result<Manifest> fetch_manifest(ResolvedImage& image, const Keychain& keychain,
                                   const std::stop_token& stop_token, const DocumentCache* cache,
-                                  const std::string& tenant) {
+                                  TextLimiter::Permit& permit) {
     std::optional<Descriptor> descriptor = get_root_descriptor(image.reference);
     for (std::size_t depth = 0; depth <= kMaxIndexDepth; ++depth) {
       RACKPOOL_ASSIGN(document,
                       fetch_manifest_document(image.reference, descriptor, keychain, stop_token,
-                                              tenant, cache, /*is_root=*/depth == 0));
-      auto manifest = parse_manifest_with_permit(document.text, tenant, stop_token);
+                                              permit, cache, /*is_root=*/depth == 0));
+      auto manifest = parse_manifest_with_permit(document.text, permit.get_tenant(), stop_token);
       if (!manifest) return reject_image(image, manifest.error());
       if (depth == 0) {
         image.resolved_digest = document.digest;
@@ -375,6 +390,7 @@ struct Client::State {
   HttpTransport transport{options};
   EndpointClient endpoint_client{options, transport};
   StalledEndpoints stalled_endpoints{*options.clock, 4 * options.stall_timeout};
+  TextLimiter text_limiter;
   ParseLimiter parse_limiter;
   std::atomic<std::uint64_t> blob_bytes{0};
   std::atomic<std::uint64_t> metadata_bytes{0};
@@ -390,12 +406,14 @@ Client& Client::operator=(Client&&) noexcept = default;
 Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Keychain& keychain,
                                             const std::stop_token& stop_token,
                                             const DocumentCache* cache, const std::string& tenant) {
+  TextLimiter::Permit permit(state_->text_limiter, tenant);
   ResolvedImage image{.reference = reference};
-  RACKPOOL_ASSIGN(manifest, state_->fetch_manifest(image, keychain, stop_token, cache, tenant));
+  RACKPOOL_ASSIGN(manifest, state_->fetch_manifest(image, keychain, stop_token, cache, permit));
   image.config_digest = manifest.config.digest;
-  RACKPOOL_ASSIGN(document, state_->fetch_document(
-                                reference, keychain, "blobs/" + image.config_digest.to_string(),
-                                manifest.config, {"*/*", kMaxConfigBytes}, stop_token, cache));
+  RACKPOOL_ASSIGN(
+      document,
+      state_->fetch_document(reference, keychain, "blobs/" + image.config_digest.to_string(),
+                             manifest.config, {"*/*", kMaxConfigBytes}, stop_token, permit, cache));
   auto config = state_->parse_limiter.run_parser(tenant, document.text.size(), stop_token,
                                                  [&] { return parse_image_config(document.text); });
   if (!config) return State::reject_image(image, config.error());
@@ -414,24 +432,6 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
   }
   image.runtime_config = std::move(config->runtime_config);
   return image;
-}
-
-Result<ContentDigest> Client::find_manifest(const Reference& index,
-                                            const ContentDigest& config_digest,
-                                            const Keychain& keychain, const std::string& tenant) {
-  constexpr std::size_t kMaxFetchCount = 16;
-  std::vector descriptors{get_root_descriptor(index)};
-  for (std::size_t next = 0; next < std::min(descriptors.size(), kMaxFetchCount); ++next) {
-    RACKPOOL_ASSIGN(
-        document, state_->fetch_manifest_document(index, descriptors[next], keychain, {}, tenant));
-    RACKPOOL_ASSIGN(manifest, state_->parse_manifest_with_permit(document.text, tenant, {}));
-    if (manifest.config.digest == config_digest) return document.digest;
-    descriptors.insert(descriptors.end(), manifest.candidates.begin(), manifest.candidates.end());
-  }
-  return make_error(ErrorCode::not_found,
-                    concatenate("image ", index.to_string(),
-                                " has no manifest for this platform with the configuration ",
-                                config_digest.to_string()));
 }
 
 Status Client::stream_blob(const Repository& repository, const Keychain& keychain,
@@ -473,9 +473,11 @@ Status Client::probe_endpoint(const Repository& repository, const Keychain& keyc
                               const Descriptor& blob, std::size_t endpoint_index,
                               const std::stop_token& stop_token) {
   RACKPOOL_ASSIGN(endpoints, list_endpoints(state_->options, repository.registry));
+  if (endpoint_index >= endpoints.size())
+    return make_error(ErrorCode::io_error, "hosts.toml no longer has this server");
   BlobDownload download(kUnknownSize, {0, 1}, kDiscardingSink, state_->blob_bytes);
   const Attempt<void> result = state_->endpoint_client.attempt_request(
-      endpoints.at(endpoint_index),
+      endpoints[endpoint_index],
       {repository, keychain, "blobs/" + blob.digest.to_string(), download, stop_token});
   return result ? Status{} : tl::unexpected(result.error().error);
 }

@@ -63,7 +63,7 @@ struct ClientCounters {
   std::uint64_t connection_count = 0;
 };
 
-// Thread-safe, and starts no long-lived thread. Keeps connections and tokens for reuse; a token is
+// Thread-safe. Keeps connections and tokens for reuse; a token is
 // reused only with the credentials that obtained it. Each call blocks, and ends with `io_error`
 // within about a second of a request on `stop_token`. The process must ignore SIGPIPE.
 class Client {
@@ -79,13 +79,6 @@ class Client {
                                                     const Keychain& keychain,
                                                     const std::stop_token& stop_token = {},
                                                     const DocumentCache* cache = nullptr,
-                                                    const std::string& tenant = {});
-
-  // Returns the digest of the manifest under `index` that has the configuration `config_digest`.
-  // Clients may prefer different manifests among those that suit the platform.
-  [[nodiscard]] Result<ContentDigest> find_manifest(const Reference& index,
-                                                    const ContentDigest& config_digest,
-                                                    const Keychain& keychain,
                                                     const std::string& tenant = {});
 
   // Delivers exactly `blob.size` bytes or fails. The caller verifies the digest, so that it can

@@ -20,7 +20,8 @@ struct HostOptions {
   std::filesystem::path client_key_file;
   // Permits plain HTTP to this host. Loopback hosts need no permission.
   bool allow_plain_http = false;
-  // Tried in order before the registry itself: [http://|https://]HOST[:PORT][/PATH_PREFIX].
+  // Tried in order before the registry itself: [http://|https://]HOST[:PORT][/PATH_PREFIX]. They
+  // replace the servers of its hosts.toml.
   std::vector<std::string> mirrors;
   // Whether to try the registry itself after its mirrors have failed.
   bool fall_back_to_registry = true;
@@ -29,8 +30,8 @@ struct HostOptions {
 struct ClientOptions {
   // By HOST or HOST:PORT, as in image references.
   std::map<std::string, HostOptions> hosts;
-  // Docker's layout: HOST[:PORT]/*.crt are further authorities for that host.
-  std::filesystem::path certificates_directory = "/etc/docker/certs.d";
+  // The roots of hosts_directory.h, separated by colons. The default is containerd's.
+  std::filesystem::path certificates_directory = "/etc/containerd/certs.d:/etc/docker/certs.d";
   Platform platform;
   Duration connect_timeout = std::chrono::seconds(10);
   // How long a response may deliver less than 1 KiB before the attempt fails. At the last endpoint,

@@ -9,6 +9,11 @@
 namespace rackpool::registry {
 namespace {
 
+// glibc gives an allocation of kMappedTextBytes its own mapping, whose untouched pages cost
+// nothing. A smaller one would stay resident in its thread's arena after it is freed.
+constexpr std::size_t kMappedTextBytes = 32 << 20;
+constexpr std::size_t kMaxArenaTextBytes = 1 << 20;
+
 // Returns the decimal number that follows the first `delimiter` in `text`.
 std::optional<std::uint64_t> parse_number_after(std::string_view text, char delimiter) {
   const std::size_t position = text.find(delimiter);
@@ -22,18 +27,25 @@ std::optional<std::uint64_t> parse_number_after(std::string_view text, char deli
 
 }  // namespace
 
+bool DocumentDownload::reserve_text(std::uint64_t size) {
+  is_oversized_ = size > options_.max_bytes;
+  if (is_oversized_) return false;
+  is_cancelled_ = options_.wait_for_memory && !options_.wait_for_memory(size);
+  if (!is_cancelled_ && size > kMaxArenaTextBytes) text_.reserve(kMappedTextBytes);
+  return !is_cancelled_;
+}
+
 bool DocumentDownload::begin_body(const HttpResponse& response) {
   text_.clear();
   announced_digest_ = response.content_digest;
-  is_oversized_ = response.content_length.value_or(0) > options_.max_bytes;
-  return !is_oversized_;
+  return reserve_text(uses_head_ ? 0 : response.content_length.value_or(0));
 }
 
 bool DocumentDownload::read_body(Bytes bytes) {
   received_bytes_ += bytes.size();
-  is_oversized_ = text_.size() + bytes.size() > options_.max_bytes;
-  if (!is_oversized_) text_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  return !is_oversized_;
+  if (!reserve_text(text_.size() + bytes.size())) return false;
+  text_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  return true;
 }
 
 std::vector<std::string> DocumentDownload::get_request_headers() const {
@@ -53,6 +65,8 @@ Attempt<void> DocumentDownload::load_cached_text() {
 
 Attempt<void> DocumentDownload::finish_attempt() {
   if (uses_head_) return load_cached_text();
+  if (is_cancelled_)
+    return make_failure(ErrorCode::io_error, "the request was cancelled", Failure::Scope::call);
   if (is_oversized_) {
     return make_failure(
         ErrorCode::invalid_argument,

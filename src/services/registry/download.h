@@ -69,6 +69,8 @@ class DocumentDownload final : public Download {
     std::function<Status(std::string_view text)> check_text;
     // Optional. Returns the cached text of the digest that a HEAD response announces.
     std::function<std::string(const ContentDigest&)> find_cached_text;
+    // Optional. Called before the text grows to `size`, and may block. False cancels the request.
+    std::function<bool(std::size_t size)> wait_for_memory;
   };
 
   explicit DocumentDownload(Options options) : options_(std::move(options)) {}
@@ -97,6 +99,8 @@ class DocumentDownload final : public Download {
   [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
 
  private:
+  // Returns false if the text cannot grow to `size`.
+  bool reserve_text(std::uint64_t size);
   Attempt<void> load_cached_text();
 
   Options options_;
@@ -104,6 +108,7 @@ class DocumentDownload final : public Download {
   std::string announced_digest_;
   ContentDigest digest_;
   bool is_oversized_ = false;
+  bool is_cancelled_ = false;
   bool uses_head_ = false;
   std::uint64_t received_bytes_ = 0;
 };

@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "services/registry/json_document.h"
+#include "services/registry/system_authorities.h"
 
 namespace rackpool::registry {
 namespace {
@@ -119,6 +120,14 @@ Failure merge_port_failures(Failure outage, Failure tls_failure, bool is_registr
   return outage;
 }
 
+// The answer to a challenge replaces a configured Authorization header.
+void add_configured_headers(const Endpoint& endpoint, HttpRequest& request) {
+  for (const std::string& header : endpoint.entry.headers) {
+    if (request.authorization.empty() || !has_header_name(header, "authorization"))
+      request.headers.push_back(header);
+  }
+}
+
 Digest compute_redirect_key(const std::string& registry, const std::string& target,
                             const Credentials& credentials) {
   return AuthorizationCache::compute_key(registry + " " + normalize_registry(target), credentials);
@@ -183,6 +192,9 @@ Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const Repositor
   if (endpoint.is_scheme_unknown && reply.outcome.response.is_success()) cache_scheme(endpoint);
   auto result = check_reply(reply, request.download);
   if (result) return {};
+  if (reply.outcome.failure == TransportFailure::certificate &&
+      endpoint.entry.skips_verification == true)
+    result.error().error.message += "; skip_verify in hosts.toml is not supported";
   result.error().error.message += other_scheme_error;
   // Storage refuses a signed URL that has expired. The next attempt obtains a new one.
   if (is_refusal(reply.outcome.response.status) && reply.origin != endpoint.url.get_origin()) {
@@ -239,8 +251,10 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
       authorization = std::move(*answer);
     }
     http_request.authorization = authorization ? authorization->header : "";
-    RACKPOOL_ASSIGN(reply,
-                    send_request(endpoint, http_request, request.download, request.stop_token));
+    HttpRequest full_request = http_request;
+    if (is_endpoint) add_configured_headers(endpoint, full_request);
+    RACKPOOL_ASSIGN(reply, send_request(endpoint, std::move(full_request), request.download,
+                                        request.stop_token));
     if (!is_refusal(reply.outcome.response.status)) {
       if (challenge && authorization) authorizations_.store_entry(cache_key, *authorization);
       if (!is_endpoint && authorization && !credentials.is_anonymous()) {
@@ -289,8 +303,12 @@ Attempt<Authorization> EndpointClient::answer_challenge(const Endpoint& endpoint
                         concatenate("access denied: ", endpoint.credentials_host,
                                     " requires a username and a password, and none were given"));
   }
-  const std::string path =
-      endpoint.url.target.substr(std::string_view("/v2/").size()) + request.repository.path;
+  constexpr std::string_view kApiRoot = "/v2/";
+  const std::size_t root_position = endpoint.url.target.find(kApiRoot);
+  const std::string path = (root_position == std::string::npos
+                                ? ""
+                                : endpoint.url.target.substr(root_position + kApiRoot.size())) +
+                           request.repository.path;
   RACKPOOL_ASSIGN(requests, to_attempt(build_token_requests(challenge, path, credentials)));
   // A server that ignores the credentials of one method answers it with an anonymous token.
   if (is_repeated) std::ranges::reverse(requests);
@@ -311,8 +329,10 @@ Attempt<Authorization> EndpointClient::fetch_token(const Endpoint& endpoint,
   DocumentDownload download({"application/json", kMaxTokenResponseBytes});
   request.headers = download.get_request_headers();
   request.max_scope = challenge.max_scope;
-  RACKPOOL_ASSIGN(reply, follow_redirects(request, [&](const HttpRequest& http_request) {
-                    return send_request(endpoint, http_request, download, stop_token);
+  RACKPOOL_ASSIGN(reply, follow_redirects(request, [&](HttpRequest http_request) {
+                    if (http_request.url.get_origin() == request.url.get_origin())
+                      add_configured_headers(endpoint, http_request);
+                    return send_request(endpoint, std::move(http_request), download, stop_token);
                   }));
   if (auto result = check_reply(reply, download); !result) {
     Error& error = result.error().error;
@@ -336,8 +356,21 @@ Attempt<EndpointClient::Reply> EndpointClient::send_request(const Endpoint& endp
   if (is_any_address_permitted(options_, endpoint, request.url))
     request.max_scope = AddressScope::local;
   request.body_mode = download.get_body_mode();
-  return Reply{transport_.perform_request(request, tls, download, stop_token),
-               request.url.get_origin()};
+  request.connect_timeout = endpoint.entry.dial_timeout;
+  // Parsing all authorities takes far longer than a handshake, so a process begins with the hashed
+  // links in /etc/ssl/certs, which OpenSSL reads on demand.
+  const auto perform_request = [&](bool uses_all_authorities) {
+    tls.uses_hashed_directory = !uses_all_authorities;
+    if (uses_all_authorities) tls.ca_pem += load_system_authorities();
+    return transport_.perform_request(request, tls, download, stop_token);
+  };
+  const bool uses_all_authorities = needs_all_authorities_;
+  HttpOutcome outcome = perform_request(uses_all_authorities);
+  if (outcome.failure == TransportFailure::certificate && !uses_all_authorities) {
+    outcome = perform_request(/*uses_all_authorities=*/true);
+    if (outcome.response.status != 0) needs_all_authorities_ = true;
+  }
+  return Reply{std::move(outcome), request.url.get_origin()};
 }
 
 Attempt<EndpointClient::Reply> EndpointClient::follow_redirects(HttpRequest request,

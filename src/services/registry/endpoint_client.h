@@ -2,12 +2,14 @@
 //
 // Invariants:
 // 1. An Authorization header goes only to the origin that it was made for.
+//    The headers of hosts.toml go only to their server and its token server.
 // 2. Credentials answer only a challenge from the host under which the keychain holds them.
 // 3. No error message holds a credential, a URL's query or free text from a response.
 // 4. Unless the settings permit it, no server directs a request to a more internal address than its
 //    own.
 #pragma once
 
+#include <cstdlib>
 #include <map>
 
 #include "services/registry/authorization.h"
@@ -85,6 +87,8 @@ class EndpointClient {
   AuthorizationCache authorizations_;
   // A bounded set for `has_redirected`. The values are unused.
   AuthorizationCache redirects_;
+  // Whether requests trust `load_system_authorities` instead of the hashed directory.
+  std::atomic<bool> needs_all_authorities_{std::getenv("SSL_CERT_DIR") != nullptr};
   std::mutex mutex_;
   // Of the hosts that may use either scheme. Guarded by `mutex_`.
   std::map<std::string, bool> uses_tls_by_host_;

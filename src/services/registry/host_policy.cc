@@ -1,5 +1,6 @@
 #include "services/registry/host_policy.h"
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "core/base/errors.h"
@@ -8,15 +9,6 @@
 
 namespace rackpool::registry {
 namespace {
-
-// A connection uses the port's number. References keep its spelling, since stored names contain it.
-std::string normalize_port(std::string host) {
-  if (const std::size_t colon = host.rfind(':');
-      colon != std::string::npos && !host.ends_with(']')) {
-    while (colon + 2 < host.size() && host[colon + 1] == '0') host.erase(colon + 1, 1);
-  }
-  return host;
-}
 
 const HostOptions* find_host_options(const ClientOptions& options, const std::string& host) {
   const std::string registry = normalize_port(normalize_registry(host));
@@ -32,19 +24,24 @@ const HostOptions& get_host_options(const ClientOptions& options, const std::str
   return host_options != nullptr ? *host_options : defaults;
 }
 
-// HOST and HOST:443 name one TLS server. Returns the other name, or `host` for any other port.
-std::string get_tls_alias(std::string host) {
-  host = normalize_port(std::move(host));
-  if (host.ends_with(":443")) return host.substr(0, host.rfind(':'));
-  return host.ends_with(']') || host.find(':') == std::string::npos ? host + ":443" : host;
-}
-
 // Returns the name of the table with the mirrors and the TLS files of `host`.
 std::string select_table_name(const ClientOptions& options, const std::string& host) {
   return find_host_options(options, host) != nullptr ? host : get_tls_alias(host);
 }
 
-// `address` is [http://|https://]HOST[:PORT][/PATH_PREFIX].
+std::filesystem::path find_directory(const ClientOptions& options, const std::string& host) {
+  return find_host_directory(options.certificates_directory.native(), host);
+}
+
+// A file may be in the middle of a replacement, so the error is one that a refetch retries.
+Result<std::vector<HostEntry>> load_entries(const ClientOptions& options, const std::string& host) {
+  return load_host_entries(find_directory(options, host)).map_error([](const Error& error) {
+    return Error{ErrorCode::io_error, error.message};
+  });
+}
+
+// `address` is [http://|https://]HOST[:PORT][/PATH]. The result's `target` is that path, with a
+// final slash.
 Result<Endpoint> parse_endpoint(const ClientOptions& options, const std::string& address) {
   const bool has_scheme = address.find("://") != std::string::npos;
   auto url = Url::parse(has_scheme ? address : "https://" + address);
@@ -53,13 +50,86 @@ Result<Endpoint> parse_endpoint(const ClientOptions& options, const std::string&
     return make_error(ErrorCode::invalid_argument,
                       "a registry or mirror address is not [SCHEME://]HOST[:PORT][/PATH_PREFIX]");
   }
-  std::string prefix = url->target + (url->target.ends_with('/') ? "" : "/");
-  url->target = prefix.starts_with("/v2/") ? prefix : "/v2" + prefix;
+  if (!url->target.ends_with('/')) url->target += '/';
   const std::string host = normalize_registry(address);
   const bool may_use_plain_http =
       url->is_loopback() || get_host_options(options, host).allow_plain_http;
   return Endpoint{std::move(*url), host,
                   !has_scheme && may_use_plain_http && !normalize_port(host).ends_with(":443")};
+}
+
+// For an address of the settings. A path without a "v2" component is a prefix of repositories.
+Result<Endpoint> parse_configured_endpoint(const ClientOptions& options,
+                                           const std::string& address) {
+  RACKPOOL_ASSIGN(endpoint, parse_endpoint(options, address));
+  if (endpoint.url.target.find("/v2/") == std::string::npos) endpoint.url.target.insert(0, "/v2");
+  return std::move(endpoint);
+}
+
+Result<Endpoint> parse_registry_endpoint(const ClientOptions& options,
+                                         const std::string& registry) {
+  return parse_configured_endpoint(options,
+                                   registry == kDockerHub ? "registry-1.docker.io" : registry);
+}
+
+// Returns the entry with the certificate files for `host`, whose hosts.toml does not choose the
+// server.
+Result<HostEntry> load_tls_entry(const ClientOptions& options, const std::string& host) {
+  RACKPOOL_ASSIGN(entries, load_entries(options, host));
+  const auto entry = std::ranges::find_if(entries, [&](const HostEntry& candidate) {
+    return candidate.url.empty() || normalize_registry(candidate.url) == host;
+  });
+  if (entry == entries.end()) return HostEntry{};
+  return HostEntry{.ca_files = entry->ca_files, .client_certificates = entry->client_certificates};
+}
+
+Result<std::vector<Endpoint>> list_configured_endpoints(const ClientOptions& options,
+                                                        const std::string& registry,
+                                                        const HostOptions& host_options) {
+  std::vector<Endpoint> endpoints;
+  for (const std::string& address : host_options.mirrors) {
+    RACKPOOL_ASSIGN(mirror,
+                    parse_configured_endpoint(options, std::string(trim_whitespace(address))));
+    mirror.is_mirror = true;
+    endpoints.push_back(std::move(mirror));
+  }
+  if (host_options.fall_back_to_registry) {
+    RACKPOOL_ASSIGN(endpoint, parse_registry_endpoint(options, registry));
+    endpoints.push_back(std::move(endpoint));
+  }
+  for (Endpoint& endpoint : endpoints) {
+    RACKPOOL_ASSIGN(entry, load_tls_entry(options, endpoint.credentials_host));
+    endpoint.entry = std::move(entry);
+  }
+  return endpoints;
+}
+
+Result<std::vector<Endpoint>> list_directory_endpoints(const ClientOptions& options,
+                                                       const std::string& registry) {
+  RACKPOOL_ASSIGN(entries, load_entries(options, registry));
+  RACKPOOL_ASSIGN(own_endpoint, parse_registry_endpoint(options, registry));
+  std::vector<Endpoint> endpoints;
+  for (const HostEntry& entry : entries) {
+    if (!entry.can_pull) continue;
+    RACKPOOL_ASSIGN(endpoint,
+                    entry.url.empty() ? own_endpoint : parse_endpoint(options, entry.url));
+    // containerd tries both schemes for an "http://" entry with TLS settings.
+    endpoint.is_scheme_unknown |= !endpoint.url.is_tls && entry.has_tls_settings();
+    endpoint.is_mirror = &entry != &entries.back() || endpoint.credentials_host != registry;
+    endpoint.entry = entry;
+    // A [host] table often repeats `server`, to give it settings.
+    if (Endpoint* previous = endpoints.empty() ? nullptr : &endpoints.back();
+        previous != nullptr && previous->credentials_host == endpoint.credentials_host &&
+        previous->url.target == endpoint.url.target && previous->entry.can_resolve &&
+        (previous->url.is_tls == endpoint.url.is_tls ||
+         (entry.url.empty() && !endpoint.url.port.empty())) &&
+        !entry.has_tls_settings() && entry.headers.empty()) {
+      previous->is_mirror = endpoint.is_mirror;
+    } else {
+      endpoints.push_back(std::move(endpoint));
+    }
+  }
+  return endpoints;
 }
 
 // An unreadable file fails a request as a rejected certificate does. It may be in the middle of a
@@ -83,31 +153,27 @@ Status append_ca_file(const std::filesystem::path& path, std::string& ca_pem) {
   return {};
 }
 
-// Adds the authorities of `host` to `tls`.
-Status add_host_files(const ClientOptions& options, const std::string& host,
-                      bool adds_client_certificate, TlsSettings& tls) {
-  const HostOptions& host_options = get_host_options(options, select_table_name(options, host));
-  RACKPOOL_TRY(append_ca_file(host_options.ca_file, tls.ca_pem));
-  std::filesystem::path certificate_file = host_options.client_certificate_file;
-  std::filesystem::path key_file = host_options.client_key_file;
-  std::error_code error;
-  std::filesystem::directory_iterator entry;
-  if (const std::filesystem::path& directory = options.certificates_directory; !directory.empty()) {
-    entry = std::filesystem::directory_iterator(directory / host, error);
-    if (error) entry = std::filesystem::directory_iterator(directory / normalize_port(host), error);
-    if (error) entry = std::filesystem::directory_iterator(directory / get_tls_alias(host), error);
+// Adds the authorities of the table of `host`, and of `entry`.
+Status add_authorities(const ClientOptions& options, const std::string& host,
+                       const HostEntry& entry, TlsSettings& tls) {
+  RACKPOOL_TRY(append_ca_file(get_host_options(options, select_table_name(options, host)).ca_file,
+                              tls.ca_pem));
+  for (const std::filesystem::path& path : entry.ca_files)
+    RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
+  return {};
+}
+
+Status add_client_certificate(const ClientOptions& options, const Endpoint& endpoint,
+                              TlsSettings& tls) {
+  const HostOptions& host_options =
+      get_host_options(options, select_table_name(options, endpoint.credentials_host));
+  ClientCertificate files{host_options.client_certificate_file, host_options.client_key_file};
+  if (files.certificate_file.empty()) {
+    if (endpoint.entry.client_certificates.empty()) return {};
+    files = endpoint.entry.client_certificates.front();
   }
-  for (; !error && entry != end(entry); entry.increment(error)) {
-    std::filesystem::path path = entry->path();
-    if (path.extension() == ".crt") RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
-    if (path.extension() == ".cert" && certificate_file.empty()) {
-      certificate_file = path;
-      key_file = path.replace_extension(".key");
-    }
-  }
-  if (!adds_client_certificate || certificate_file.empty()) return {};
-  RACKPOOL_ASSIGN(certificate_pem, read_pem_file(certificate_file, "the client certificate"));
-  RACKPOOL_ASSIGN(key_pem, read_pem_file(key_file, "the client certificate"));
+  RACKPOOL_ASSIGN(certificate_pem, read_pem_file(files.certificate_file, "the client certificate"));
+  RACKPOOL_ASSIGN(key_pem, read_pem_file(files.key_file, "the client certificate"));
   tls.client_certificate_pem = std::move(certificate_pem);
   tls.client_key_pem = std::move(key_pem);
   return {};
@@ -119,32 +185,33 @@ Result<std::vector<Endpoint>> list_endpoints(const ClientOptions& options,
                                              const std::string& registry,
                                              std::span<const std::string> descriptor_urls) {
   const HostOptions& host_options = get_host_options(options, select_table_name(options, registry));
-  std::vector<Endpoint> endpoints;
-  for (const std::string& address : host_options.mirrors) {
-    RACKPOOL_ASSIGN(mirror, parse_endpoint(options, std::string(trim_whitespace(address))));
-    mirror.is_mirror = true;
-    endpoints.push_back(std::move(mirror));
+  const bool is_configured = !host_options.mirrors.empty() || !host_options.fall_back_to_registry;
+  RACKPOOL_ASSIGN(endpoints, is_configured
+                                 ? list_configured_endpoints(options, registry, host_options)
+                                 : list_directory_endpoints(options, registry));
+  if (endpoints.empty()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate("registry ", registry, " has ",
+                    is_configured ? "fall_back_to_registry = false and no mirrors"
+                                  : "no server with the capability pull in hosts.toml"));
   }
-  if (endpoints.empty() && !host_options.fall_back_to_registry) {
-    return make_error(ErrorCode::invalid_argument,
-                      "registry " + registry + " has fall_back_to_registry = false and no mirrors");
-  }
-  if (host_options.fall_back_to_registry) {
-    RACKPOOL_ASSIGN(
-        endpoint,
-        parse_endpoint(options, registry == kDockerHub ? "registry-1.docker.io" : registry));
-    endpoints.push_back(endpoint);
+  if (host_options.fall_back_to_registry && !descriptor_urls.empty()) {
+    RACKPOOL_ASSIGN(endpoint, parse_registry_endpoint(options, registry));
+    endpoint.entry.ca_files = endpoints.back().entry.ca_files;
     for (const std::string& url : descriptor_urls) {
       endpoint.descriptor_url = Url::parse(url);
       if (endpoint.descriptor_url) endpoints.push_back(endpoint);
     }
   }
   for (std::size_t index = 0; index < endpoints.size(); ++index) endpoints[index].index = index;
-  return endpoints;
+  return std::move(endpoints);
 }
 
 bool has_host_table(const ClientOptions& options, const std::string& registry) {
-  return find_host_options(options, select_table_name(options, registry)) != nullptr;
+  if (find_host_options(options, select_table_name(options, registry)) != nullptr) return true;
+  const std::filesystem::path directory = find_directory(options, registry);
+  return !directory.empty() && directory.filename() != kDefaultHostName;
 }
 
 Status check_url_permitted(const ClientOptions& options, const Endpoint& endpoint, const Url& url) {
@@ -152,6 +219,8 @@ Status check_url_permitted(const ClientOptions& options, const Endpoint& endpoin
   // A remote registry must not direct requests at the services on this machine's loopback.
   if (url.is_loopback() && endpoint.url.is_loopback()) return {};
   const bool is_endpoint = url.get_origin() == endpoint.url.get_origin();
+  // Only "http://" in hosts.toml gives an endpoint with such an entry this scheme.
+  if (is_endpoint && !endpoint.entry.url.empty()) return {};
   const std::string host = is_endpoint ? endpoint.credentials_host : url.get_authority();
   if (get_host_options(options, host).allow_plain_http ||
       get_host_options(options, url.get_authority_with_port()).allow_plain_http) {
@@ -181,10 +250,11 @@ Result<TlsSettings> load_tls_settings(const ClientOptions& options, const Endpoi
     RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
   // As in containerd, these are the endpoint's files wherever it directs the request. With the
   // target's client certificate, any registry could obtain that host's tokens.
-  RACKPOOL_TRY(add_host_files(options, endpoint.credentials_host, !endpoint.descriptor_url, tls));
+  RACKPOOL_TRY(add_authorities(options, endpoint.credentials_host, endpoint.entry, tls));
+  if (!endpoint.descriptor_url) RACKPOOL_TRY(add_client_certificate(options, endpoint, tls));
   if (url.get_authority() != endpoint.url.get_authority()) {
-    RACKPOOL_TRY(
-        add_host_files(options, url.get_authority(), /*adds_client_certificate=*/false, tls));
+    RACKPOOL_ASSIGN(entry, load_tls_entry(options, url.get_authority()));
+    RACKPOOL_TRY(add_authorities(options, url.get_authority(), entry, tls));
   }
   return tls;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "services/registry/client_options.h"
+#include "services/registry/hosts_directory.h"
 #include "services/registry/http_transport.h"
 #include "services/registry/url.h"
 
@@ -11,7 +12,7 @@ namespace rackpool::registry {
 
 // A registry or one of its mirrors.
 struct Endpoint {
-  // `target` is the prefix of a repository's path: "/v2/", or "/v2/PREFIX/" for a mirror.
+  // `target` is the prefix of a repository's path: "/v2/", or any other for a mirror.
   Url url;
   // The name under which a keychain holds this endpoint's credentials.
   std::string credentials_host;
@@ -23,6 +24,8 @@ struct Endpoint {
   std::optional<Url> descriptor_url;
   // In the result of `list_endpoints`.
   std::size_t index = 0;
+  // From hosts.toml, or from the certificate files in the directory of `credentials_host`.
+  HostEntry entry;
 };
 
 // Returns the mirrors of `registry`, the registry itself and the HTTP URLs among `descriptor_urls`,
@@ -31,7 +34,8 @@ struct Endpoint {
     const ClientOptions& options, const std::string& registry,
     std::span<const std::string> descriptor_urls = {});
 
-// Whether the settings have a table for `registry`.
+// Whether the settings have a table for `registry`, or it has a directory of its own under
+// ClientOptions::certificates_directory.
 [[nodiscard]] bool has_host_table(const ClientOptions& options, const std::string& registry);
 
 // Fails unless a request on behalf of `endpoint` may go to `url`: the endpoint itself, its token

@@ -6,7 +6,10 @@
 #include <algorithm>
 #include <array>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
+#include "services/registry/proxy_environment.h"
+#include "services/registry/text.h"
 
 namespace rackpool::registry {
 namespace {
@@ -131,24 +134,6 @@ std::string get_written_authority(const Url& url) {
   return url.written_port.empty() ? url.host : url.host + ":" + url.written_port;
 }
 
-// Whether libcurl's proxy variables apply to `url`. libcurl 7.88 has no query for that, so this
-// starts a transfer that may neither resolve a name nor open a socket, and reads where it failed.
-bool is_proxied(const Url& url) {
-  if (url.is_loopback()) return false;
-  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> probe(curl_easy_init(),
-                                                                  curl_easy_cleanup);
-  RACKPOOL_ASSERT(probe != nullptr);
-  const curl_resolver_start_callback refuse_query = [](void*, void*, void*) { return 1; };
-  const curl_opensocket_callback refuse_socket = [](void*, curlsocktype, curl_sockaddr*) {
-    return CURL_SOCKET_BAD;
-  };
-  curl_easy_setopt(probe.get(), CURLOPT_URL, url.get_origin().c_str());
-  curl_easy_setopt(probe.get(), CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(probe.get(), CURLOPT_RESOLVER_START_FUNCTION, refuse_query);
-  curl_easy_setopt(probe.get(), CURLOPT_OPENSOCKETFUNCTION, refuse_socket);
-  return curl_easy_perform(probe.get()) == CURLE_COULDNT_RESOLVE_PROXY;
-}
-
 // Returns the scope of the request's server, for a connection to `address`. A proxy's address says
 // nothing about the server.
 AddressScope get_server_scope(const Exchange& exchange, const std::string& address) {
@@ -178,8 +163,7 @@ AddressScope get_peer_scope(const Exchange& exchange) {
 }
 
 HeaderList build_header_list(const HttpRequest& request) {
-  curl_slist* list = curl_slist_append(nullptr, "User-Agent: rackpool");
-  list = curl_slist_append(list, "Accept-Encoding: identity");
+  curl_slist* list = curl_slist_append(nullptr, "Accept-Encoding: identity");
   // libcurl would omit a default port.
   if (request.url.port != request.url.written_port)
     list = curl_slist_append(list, ("Host: " + get_written_authority(request.url)).c_str());
@@ -198,16 +182,29 @@ void set_blob_option(CURL* handle, CURLoption option, const std::string& text) {
 
 void set_tls_options(CURL* handle, const TlsSettings& tls) {
   curl_easy_setopt(handle, CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
+  const char* const directory = tls.uses_hashed_directory ? "/etc/ssl/certs" : nullptr;
   // The hashed directory is searched on demand. The equivalent bundle would be parsed in full for
   // each handle (journal/decisions/registry-client.md).
   curl_easy_setopt(handle, CURLOPT_CAINFO, static_cast<char*>(nullptr));
-  curl_easy_setopt(handle, CURLOPT_CAPATH, "/etc/ssl/certs");
+  curl_easy_setopt(handle, CURLOPT_CAPATH, directory);
+  curl_easy_setopt(handle, CURLOPT_PROXY_CAINFO, static_cast<char*>(nullptr));
+  curl_easy_setopt(handle, CURLOPT_PROXY_CAPATH, directory);
+  set_blob_option(handle, CURLOPT_PROXY_CAINFO_BLOB, tls.ca_pem);
   set_blob_option(handle, CURLOPT_CAINFO_BLOB, tls.ca_pem);
   set_blob_option(handle, CURLOPT_SSLCERT_BLOB, tls.client_certificate_pem);
   set_blob_option(handle, CURLOPT_SSLKEY_BLOB, tls.client_key_pem);
 }
 
+// Empty strings keep libcurl from reading the environment, which it interprets differently.
+void set_proxy_options(CURL* handle, const std::string& proxy) {
+  curl_easy_setopt(handle, CURLOPT_PROXY, proxy.c_str());
+  curl_easy_setopt(handle, CURLOPT_NOPROXY, "");
+  // For a URL without a port, libcurl would use 1080.
+  if (proxy.starts_with("http://")) curl_easy_setopt(handle, CURLOPT_PROXYPORT, 80L);
+}
+
 void set_request_options(CURL* handle, const HttpRequest& request, Duration connect_timeout) {
+  if (request.connect_timeout > Duration{}) connect_timeout = get_checked(request.connect_timeout);
   const std::string url = concatenate(request.url.is_tls ? "https://" : "http://",
                                       get_written_authority(request.url), request.url.target);
   curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
@@ -218,7 +215,8 @@ void set_request_options(CURL* handle, const HttpRequest& request, Duration conn
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS,
                    long{std::chrono::ceil<std::chrono::milliseconds>(connect_timeout).count()});
-  if (request.url.is_loopback()) curl_easy_setopt(handle, CURLOPT_NOPROXY, "*");
+  // A User-Agent in `request.headers` replaces this one.
+  curl_easy_setopt(handle, CURLOPT_USERAGENT, "rackpool");
   if (!request.form.empty()) curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.form.c_str());
   if (request.body_mode == BodyMode::decoded) curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "");
   if (request.body_mode == BodyMode::omitted) curl_easy_setopt(handle, CURLOPT_NOBODY, 1L);
@@ -280,16 +278,22 @@ HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& 
 
 }  // namespace
 
+bool has_header_name(std::string_view header, std::string_view lowercase_name) {
+  return to_lower(header.substr(0, header.find(':'))) == lowercase_name;
+}
+
 HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const TlsSettings& tls,
                                            BodyReader& reader, const std::stop_token& stop_token) {
   std::string key = concatenate(request.url.get_origin(), " ", static_cast<int>(request.max_scope));
   Handle handle = acquire_handle(key);
-  Exchange exchange{handle.get(), request, reader, stop_token, options_, is_proxied(request.url)};
+  const std::string proxy = find_proxy(request.url);
+  Exchange exchange{handle.get(), request, reader, stop_token, options_, !proxy.empty()};
   const HeaderList headers = build_header_list(request);
   std::array<char, CURL_ERROR_SIZE> message{};
   curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(handle.get(), CURLOPT_ERRORBUFFER, message.data());
   set_request_options(handle.get(), request, options_.connect_timeout);
+  set_proxy_options(handle.get(), proxy);
   set_tls_options(handle.get(), tls);
   set_callbacks(exchange);
 

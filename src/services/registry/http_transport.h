@@ -18,8 +18,10 @@
 namespace rackpool::registry {
 
 struct TlsSettings {
-  // Authorities in addition to the system's.
+  // The trusted authorities, also for a proxy.
   std::string ca_pem;
+  // Whether those that /etc/ssl/certs has under their hashed names are trusted too.
+  bool uses_hashed_directory = true;
   // Contents, not paths: libcurl reuses a connection or a TLS session while these are equal.
   std::string client_certificate_pem;
   // If empty, `client_certificate_pem` has the key.
@@ -71,7 +73,12 @@ struct HttpRequest {
   BodyMode body_mode = BodyMode::raw;
   // The response's first byte may take this many times ClientOptions::stall_timeout.
   unsigned header_timeout_factor = 1;
+  // Replaces that of ClientOptions, unless it is zero.
+  std::optional<Duration> connect_timeout;
 };
+
+// Whether the line `header` has the name `lowercase_name`, in any case.
+[[nodiscard]] bool has_header_name(std::string_view header, std::string_view lowercase_name);
 
 enum class TransportFailure {
   none,

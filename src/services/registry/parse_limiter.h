@@ -5,12 +5,14 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <array>
 #include <condition_variable>
 #include <list>
 #include <mutex>
 #include <string>
 
 #include "core/base/errors.h"
+#include "services/support/channel.h"
 
 namespace rackpool::registry {
 
@@ -30,8 +32,8 @@ class ParseLimiter {
     QueueEntry entry(*this);
     if (!entry.wait_for_permit(tenant, stop_token))
       return make_error(ErrorCode::io_error, "the request was cancelled");
-    auto result = parse();
-    // Otherwise the arena of each thread keeps the pages of its document.
+    const std::unique_lock first_worker_lock(first_worker_mutex_, std::try_to_lock);
+    auto result = workers_[first_worker_lock ? 0 : 1].submit_task(std::cref(parse)).get();
     ::malloc_trim(0);
     return result;
   }
@@ -67,6 +69,11 @@ class ParseLimiter {
   std::condition_variable_any entry_removed_;
   // Each at most once. The first kMaxParseCount are parsing.
   std::list<std::string> tenants_;
+  // malloc_trim leaves memory in the arena of each thread that has parsed, so only these parse,
+  // and the second only while the first is busy.
+  std::array<image::WorkerPool, kMaxParseCount> workers_{image::WorkerPool(1),
+                                                         image::WorkerPool(1)};
+  std::mutex first_worker_mutex_;
 };
 
 }  // namespace rackpool::registry

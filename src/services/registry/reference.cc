@@ -145,4 +145,18 @@ std::string normalize_registry(std::string_view host_or_url) {
   return registry;
 }
 
+std::string normalize_port(std::string host) {
+  if (const std::size_t colon = host.rfind(':');
+      colon != std::string::npos && !host.ends_with(']')) {
+    while (colon + 2 < host.size() && host[colon + 1] == '0') host.erase(colon + 1, 1);
+  }
+  return host;
+}
+
+std::string get_tls_alias(std::string host) {
+  host = normalize_port(std::move(host));
+  if (host.ends_with(":443")) return host.substr(0, host.rfind(':'));
+  return host.ends_with(']') || host.find(':') == std::string::npos ? host + ":443" : host;
+}
+
 }  // namespace rackpool::registry

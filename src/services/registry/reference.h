@@ -46,4 +46,10 @@ struct Reference {
 // config.json: "https://index.docker.io/v1/" gives "docker.io".
 [[nodiscard]] std::string normalize_registry(std::string_view host_or_url);
 
+// Removes the leading zeros of the port of `host`. References keep them, as stored names do.
+[[nodiscard]] std::string normalize_port(std::string host);
+
+// HOST and HOST:443 name one TLS server. Returns the other name, or `host` for any other port.
+[[nodiscard]] std::string get_tls_alias(std::string host);
+
 }  // namespace rackpool::registry

@@ -16,6 +16,7 @@
 #include "services/daemon/settings.h"
 #include "services/registry/text.h"
 #include "services/support/files.h"
+#include "tools/rack/containerd_registries.h"
 
 namespace rackpool::rack {
 namespace {
@@ -181,7 +182,7 @@ std::optional<bool> keeps_cri_settings(const toml::table& imported, ContainerdVe
 
 // Follows the imports in containerd's order, which is breadth first.
 Status check_imports(const toml::table& config, const fs::path& base_file,
-                     ContainerdVersion version) {
+                     ContainerdVersion version, const daemon::Settings& settings) {
   std::vector<fs::path> paths;
   append_imports(config, base_file, paths);
   if (paths.empty()) return {};
@@ -192,6 +193,7 @@ Status check_imports(const toml::table& config, const fs::path& base_file,
     if (!visited_paths.insert(path).second) continue;
     RACKPOOL_ASSIGN(imported, parse_config_file(path));
     RACKPOOL_TRY(check_runtime_snapshotters(imported, path));
+    RACKPOOL_TRY(check_registry_settings(imported, path, settings));
     if (const auto is_kept = keeps_cri_settings(imported, version))
       overriding_path = *is_kept ? fs::path() : path;
     append_imports(imported, path, paths);
@@ -257,7 +259,10 @@ Result<std::string> format_containerd_config(const daemon::RackLayout& rack, Nod
   RACKPOOL_ASSIGN(settings, daemon::load_settings(node.get_settings_file()));
   RACKPOOL_ASSIGN(config, load_base_config(base_file, version));
   RACKPOOL_TRY(check_runtime_snapshotters(config, base_file));
-  RACKPOOL_TRY(check_imports(config, base_file, version));
+  RACKPOOL_TRY(check_imports(config, base_file, version, settings));
+  RACKPOOL_TRY(check_registry_settings(config, base_file, settings));
+  RACKPOOL_TRY(check_host_directories(settings));
+  RACKPOOL_TRY(check_registry_environment(base_file, node));
   RACKPOOL_TRY(set_grpc_address(config, settings.snapshotter.get_containerd_socket(node_id)));
   add_proxy_plugin(config, node, version);
   select_cri_snapshotter(config, version);

@@ -24,7 +24,8 @@ struct ContainerdVersion {
 [[nodiscard]] Result<ContainerdVersion> query_containerd_version();
 
 // Returns a complete config.toml, whose leading comments give the settings of Kubernetes. It keeps
-// the other settings of `base_file`, unless that path is empty.
+// the other settings of `base_file`, unless that path is empty. It fails if the node would ignore
+// one of containerd's settings for registries.
 [[nodiscard]] Result<std::string> format_containerd_config(const daemon::RackLayout& rack,
                                                            NodeId node_id,
                                                            ContainerdVersion version,
