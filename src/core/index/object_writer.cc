@@ -44,22 +44,26 @@ void ObjectWriter::add_object(Slot slot, const Probe& probe, const ObjectHeader&
   }
 }
 
-// Each chunk is stored right after it is hashed, while the processor still caches it.
+// Chunks are stored soon after they are hashed, while the processor still caches them, and several
+// at once, because a store may be a round trip.
 void ObjectWriter::store_chunks(PoolOffset offset, const ObjectHeader& header,
                                 std::uint64_t identity, Bytes value, std::byte* checksums) {
-  for (std::size_t index = 0; index * kChunkBytes < value.size(); ++index) {
-    progress_.increment_count();
-    const std::size_t position = index * kChunkBytes;
-    const Bytes chunk = value.subspan(position, std::min(kChunkBytes, value.size() - position));
-    const std::uint64_t checksum = ObjectHeader::compute_checksum(identity, index, chunk);
-    std::memcpy(checksums + index * kWordBytes, &checksum, kWordBytes);
-
-    const std::size_t whole_bytes = chunk.size() / kLineBytes * kLineBytes;
-    if (whole_bytes != 0) port_.store(offset + position, chunk.first(whole_bytes));
-    if (whole_bytes != chunk.size()) {
+  constexpr std::size_t kStoreBytes = 32 * kChunkBytes;
+  for (std::size_t first = 0; first < value.size(); first += kStoreBytes) {
+    const Bytes part = value.subspan(first, std::min(kStoreBytes, value.size() - first));
+    for (std::size_t position = 0; position < part.size(); position += kChunkBytes) {
+      progress_.increment_count();
+      const std::size_t index = (first + position) / kChunkBytes;
+      const Bytes chunk = part.subspan(position, std::min(kChunkBytes, part.size() - position));
+      const std::uint64_t checksum = ObjectHeader::compute_checksum(identity, index, chunk);
+      std::memcpy(checksums + index * kWordBytes, &checksum, kWordBytes);
+    }
+    const std::size_t whole_bytes = part.size() / kLineBytes * kLineBytes;
+    if (whole_bytes != 0) port_.store(offset + first, part.first(whole_bytes));
+    if (whole_bytes != part.size()) {
       std::array<std::byte, kLineBytes> last_line{};
-      std::ranges::copy(chunk.subspan(whole_bytes), last_line.begin());
-      port_.store(offset + position + whole_bytes, last_line);
+      std::ranges::copy(part.subspan(whole_bytes), last_line.begin());
+      port_.store(offset + first + whole_bytes, last_line);
     }
   }
   if (!RACKPOOL_MUTANT(skip_object_flush))

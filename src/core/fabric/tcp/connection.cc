@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "core/base/errors.h"
+#include "core/base/running_time.h"
 #include "core/base/process_local.h"
 #include "core/fabric/tcp/endpoint.h"
 #include "core/fabric/tcp/spin_policy.h"
@@ -51,6 +52,7 @@ class DeadlineSocket {
 
   void set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension) {
     deadline_ = deadline;
+    step_start_ = get_system_runtime().get_time();
     extension_ = extension;
   }
 
@@ -87,11 +89,15 @@ class DeadlineSocket {
   bool wait_until_ready(short events, SystemError& error) {
     pollfd request{.fd = get_descriptor(), .events = events};
     while (true) {
+      // As in RunningTime, most of a pause of this process does not count.
+      const TimePoint now = get_system_runtime().get_time();
+      const Duration step = now - std::exchange(step_start_, now);
+      deadline_ = add_saturating(deadline_, step - std::min(step, RunningTime::kMaxCountedStep));
       const TimePoint deadline =
           extension_ == nullptr
               ? deadline_
               : std::clamp(extension_->load(), deadline_, add_saturating(deadline_, kMaxExtension));
-      const Duration remaining = std::max(deadline - get_system_runtime().get_time(), Duration{});
+      const Duration remaining = std::clamp(deadline - now, Duration{}, RunningTime::kMaxCountedStep / 2);
       const timespec timeout{.tv_sec = remaining.count() / std::nano::den,
                              .tv_nsec = remaining.count() % std::nano::den};
       const bool is_ready = ppoll(&request, 1, &timeout, nullptr) > 0;
@@ -110,6 +116,7 @@ class DeadlineSocket {
 
   ProcessLocalDescriptor descriptor_;
   TimePoint deadline_;
+  TimePoint step_start_;
   const std::atomic<TimePoint>* extension_ = nullptr;
   // Long enough for a response that is queued behind the page reads of other nodes.
   SpinPolicy spin_policy_{std::chrono::milliseconds(1)};

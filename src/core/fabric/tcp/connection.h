@@ -27,7 +27,8 @@ class Connection {
   Connection& operator=(const Connection&) = delete;
   ~Connection();
 
-  // Calls that would block beyond `deadline` fail. `extension` may postpone it by up to 10 s.
+  // Calls that would block beyond `deadline` fail. `extension` may postpone it by up to 10 s,
+  // and a pause of this process postpones it too.
   void set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension = nullptr);
   // Connects and authenticates. The pool process does not yet associate it with an incarnation.
   [[nodiscard]] Status connect();
