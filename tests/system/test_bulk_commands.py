@@ -144,7 +144,7 @@ def test_the_intact_values_of_a_damaged_pool_are_exported(source, make_rack, tmp
     for key, value in green_values.items():
         source.put_value(key, value, tenant="green")
     with open(source.directory / "pool", "r+b") as pool:
-        pool.seek(pool.read().index(VALUES["blue"][b"large"][:64]))
+        pool.seek(pool.read().rindex(VALUES["blue"][b"large"]))
         pool.write(b"damage")
     (tmp_path / "earlier").write_bytes(b"earlier")
     for name in ("earlier", "new"):

@@ -1,4 +1,4 @@
-"""A pool file in which a node of version 0.2.0 has overwritten a port word or the change count."""
+"""A pool file in which a port word or the change count is damaged."""
 
 import os
 import struct
@@ -60,11 +60,3 @@ def test_check_reports_a_lower_change_count_and_restore_accepts_it(rack):
     rack.start_nodes(**OPTIONS)
     assert rack.get_value("key") == b"saved"
     rack.run_command("check")
-
-
-def test_application_joins_after_its_port_word_was_zeroed(rack):
-    pool, first_application_id = PoolFile(rack), OPTIONS["nodes"]
-    for _ in range(3):
-        rack.run_command("export", "-")
-    overwrite_word(pool, pool.port_words + first_application_id * LINE_BYTES, 0)
-    rack.run_command("export", "-")

@@ -100,7 +100,7 @@ def test_damaged_value_reads_as_corrupt_until_it_is_overwritten(make_rack):
     value = os.urandom(64) * 100
     rack.put_value("key", value)
     with open(rack.directory / "pool", "r+b") as pool:
-        pool.seek(pool.read().index(value[:128]) + 10)
+        pool.seek(pool.read().rindex(value[:128]) + 10)
         pool.write(b"damage")
     rack.expect_error(EXIT_CORRUPT, "", "get", "key", node=1)
     assert rack.run_command("check", check=False).returncode == EXIT_CORRUPT

@@ -1,12 +1,9 @@
 """A fault or a load of one node has no more than its documented effect."""
 
-import os
-import signal
 
 import pytest
 
 from known_issue_fixtures import provide_clients  # noqa: F401
-from rack_driver import list_processes
 from test_full_file_system import MIB
 
 CLIENT_SOURCE = "containment.cc"
@@ -52,13 +49,12 @@ def test_allocation_succeeds_after_leave_under_a_data_limit(make_rack, start_cli
     assert start_client(rack, "allocate_after_leave", 512 * MIB).read_line() == "ok"
 
 
-def test_application_rejoins_after_writer_failure_under_a_data_limit(make_rack, start_client):
-    client = start_client(make_rack(1, "1GiB", None), "rejoin_after_fence", 512 * MIB)
+def test_application_rejoins_after_a_fence_under_a_data_limit(make_rack, start_client):
+    rack, application_id = make_rack(1, "1GiB", None), 1
+    client = start_client(rack, "rejoin_after_fence", 512 * MIB)
     assert client.read_line() == "ok"
-    writer_pids = list_processes(f"rackpool-writer\0{client.process.pid}\0")
-    if not writer_pids:
-        pytest.skip("with protection keys, an application has no writer process")
-    os.kill(writer_pids[0], signal.SIGKILL)
+    rack.inject_fault("cut", application_id)
+    rack.inject_fault("heal", application_id)
     assert client.read_line() == "ok"
 
 

@@ -1,19 +1,16 @@
-"""An application's stray stores into its own mappings, and failures of a writer process."""
+"""An application's stray stores into its own mappings."""
 
-import os
-import signal
 import struct
 import time
 
 import pytest
 
 from known_issue_fixtures import provide_clients  # noqa: F401
-from rack_driver import wait_until
 
 CLIENT_SOURCE = "stray_stores.cc"
 INDEX_CAPACITY, LOCK_CAPACITY = 2000, 1024
 POINTER_VALUE = 0x7F3A5C012340
-PAGE_BYTES, LINE_BYTES = 4096, 64
+PAGE_BYTES, LINE_BYTES, FAULT_WORD_OFFSET = 4096, 64, 16
 
 
 def round_up(value, multiple):
@@ -32,9 +29,6 @@ class PoolFile:
                           + round_up(self.segment_count * 8, LINE_BYTES))
         end_offset = (round_up(control_offset + control_bytes, 1 << segment_shift)
                       + (self.segment_count << segment_shift))
-        self.fault_states = PAGE_BYTES
-        self.thread_tables = round_up(PAGE_BYTES + self.port_count * LINE_BYTES + (1 << 20),
-                                      PAGE_BYTES)
         self.port_words = self.path.stat().st_size - PAGE_BYTES - end_offset
         self.control_words = self.port_words + control_offset
         self.segment_words = self.control_words + (3 * 66 + LOCK_CAPACITY // 2 + 1) * LINE_BYTES
@@ -105,7 +99,7 @@ def test_zeroed_change_count_does_not_stop_the_rack(rack, store_word):
 
 def test_store_into_fault_state_does_not_cut_other_node(rack, store_word):
     rack.put_value("key", b"saved")
-    store_word(rack, POINTER_VALUE, PoolFile(rack).fault_states + LINE_BYTES)
+    store_word(rack, POINTER_VALUE, PoolFile(rack).port_words + LINE_BYTES + FAULT_WORD_OFFSET)
     assert rack.get_value("key", node=1, check=False) == b"saved"
 
 
@@ -122,13 +116,18 @@ def test_earlier_lock_word_does_not_block_the_lock(rack, store_word):
     assert rack.run_command("lock", "job", "--", "true", timeout="4s", check=False).stderr == ""
 
 
-def test_saved_value_is_sealed_while_a_mapping_is_populated(rack, start_client):
+@pytest.mark.parametrize("transport", ["file", "native"])
+def test_saved_value_is_read_only_while_a_mapping_is_populated(make_rack, start_client, transport):
+    rack = make_rack(2, "64MiB", None, transport=transport)
     assert start_client(rack, "store_during_populate").read_line() == "exit code 0"
     assert rack.get_value("key", check=False) == b"saved"
 
 
 @pytest.mark.deadline
-def test_stores_into_every_shared_mapping_damage_nothing_beside_load(rack, start_client):
+@pytest.mark.parametrize("transport", ["file", "native"])
+def test_stores_into_every_shared_mapping_damage_nothing_beside_load(make_rack, start_client,
+                                                                     transport):
+    rack = make_rack(2, "64MiB", None, transport=transport)
     rack.put_value("key", b"saved", node=1)
     incarnations = [rack.get_node_status(node)["incarnation"] for node in (0, 1)]
     client = start_client(rack, "fill_shared_mappings", 20)
@@ -140,21 +139,3 @@ def test_stores_into_every_shared_mapping_damage_nothing_beside_load(rack, start
     assert rack.get_value("key") == b"saved"
     assert [rack.get_node_status(node)["incarnation"] for node in (0, 1)] == incarnations
     rack.run_command("check")
-
-
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_node_rejoins_after_failure_of_its_writer_process(rack, signal_number):
-    rack.put_value("key", b"saved", node=1)
-    pool, incarnation = PoolFile(rack), rack.get_node_status(1)["incarnation"]
-    position = pool.thread_tables + (32 << 10)
-    node_process_id, writer_process_id = divmod(pool.read_words(position, position + 8)[position],
-                                                1 << 32)
-    if node_process_id == writer_process_id:
-        pytest.skip("with protection keys, a node has no writer process")
-    os.kill(writer_process_id, signal_number)
-    wait_until(lambda: rack.get_node_status(1)["incarnation"] > incarnation)
-    # A zombie has no working directory.
-    wait_until(lambda: not os.path.exists(f"/proc/{writer_process_id}/cwd"))
-    assert rack.get_value("key", node=1) == b"saved"
-    rack.put_value("key", b"second", node=1)
-    assert rack.get_value("key", node=0) == b"second"
