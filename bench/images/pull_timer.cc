@@ -75,12 +75,13 @@ Status verify_pages(const Chain& chain) {
   const FileTree& tree = chain.get_tree();
   std::vector<std::byte> page(kPageBytes);
   for (const std::uint32_t index : tree.list_mounted_layers()) {
-    for (const FileRecord& file : tree.layers[index].get_files()) {
+    RACKPOOL_ASSIGN(files, tree.layers[index].read_files());
+    for (const FileRecord& file : files) {
       if (file.size <= kMaxPackedFileBytes) continue;
       const std::uint64_t start = std::uint64_t{file.first_block} * erofs::kBlockBytes;
       for (std::uint64_t offset = 0; offset < file.size; offset += kPageBytes) {
-        const auto& record =
-            *tree.find_page(file.layer_index, file.first_page + offset / kPageBytes);
+        RACKPOOL_ASSIGN(record,
+                        tree.read_page(file.layer_index, file.first_page + offset / kPageBytes));
         const MutableBytes output = std::span(page).first(record.size);
         RACKPOOL_TRY(chain.read({index, start + offset, output}));
         if (registry::compute_digest(output) != record.digest) {

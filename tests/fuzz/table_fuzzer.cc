@@ -10,8 +10,9 @@ void walk_tree(const FileTree& tree) {
   std::array<std::byte, 10'000> output{};
   for (const std::uint32_t index : tree.list_mounted_layers()) {
     const LayerTree& layer = tree.layers[index];
-    std::vector<std::uint64_t> offsets{0, layer.get_metadata().size() - 1, layer.get_image_bytes()};
-    for (const FileRecord& file : layer.get_files()) {
+    std::vector<std::uint64_t> offsets{0, layer.get_metadata_bytes() - 1, layer.get_image_bytes()};
+    const std::vector<FileRecord> files = layer.read_files().value();
+    for (const FileRecord& file : files) {
       const std::uint64_t start = std::uint64_t{file.first_block} * erofs::kBlockBytes;
       static_cast<void>(layer.get_path(file));
       offsets.insert(offsets.end(), {start, start + file.size - 1});
@@ -21,7 +22,7 @@ void walk_tree(const FileTree& tree) {
       static_cast<void>(tree.plan_read({index, offset, output}, slices));
     }
     for (const PageSlice& slice : slices) {
-      RACKPOOL_ASSERT(tree.find_page(slice.layer_index, slice.page_index) != nullptr &&
+      RACKPOOL_ASSERT(tree.read_page(slice.layer_index, slice.page_index) &&
                       !slice.output.empty() && slice.offset + slice.output.size() <= kPageBytes);
     }
   }
@@ -53,7 +54,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   // The copy is aligned, and the table also serves as the blob that it describes.
   const std::vector<std::uint8_t> copy(data, data + size);
   const rackpool::Bytes bytes = std::as_bytes(std::span(copy));
-  if (const auto tree = LayerTree::parse(bytes)) testing::walk_tree({{*tree}});
+  const TableBytes unowned_bytes{{std::shared_ptr<void>(), bytes.data()}, size};
+  if (const auto tree = TableReader::wrap_bytes(unowned_bytes).and_then(LayerTree::open))
+    testing::walk_tree({{*tree}});
   if (const auto table = LayerTable::parse(bytes)) testing::use_layer_table(*table, bytes);
   return 0;
 }

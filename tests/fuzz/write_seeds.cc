@@ -38,7 +38,7 @@ void write_seeds(const std::filesystem::path& directory) {
     OfflineImage image;
     RACKPOOL_ASSERT(image.add_layer(tar) && image.merge_layers());
     write_seed("table", to_text(image.layer_files[0].get_bytes()));
-    write_seed("table", to_text(image.tree.layers[0].get_table().get_bytes()));
+    write_seed("table", to_text(image.tree.layers[0].get_table()->read_table()->get_bytes()));
   }
   for (int index = 1; index <= 32; ++index) {
     write_seed("pool", make_random_bytes(16 * (1 + index % 8), index));

@@ -104,8 +104,8 @@ TEST_P(EncodingTest, GivesTheSameTreeAndRefetchesEveryPage) {
     OfflineImage image{.inflate_in_parallel = is_parallel};
     ASSERT_THAT(image.add_layer(blob).and_then([&] { return image.merge_layers(); }), IsOk());
     EXPECT_EQ(image.layers[0].summary.diff_id, registry::compute_digest(to_bytes(tar)));
-    EXPECT_TRUE(to_text(image.tree.layers[0].get_table().get_bytes()) ==
-                to_text(expected.tree.layers[0].get_table().get_bytes()));
+    EXPECT_TRUE(to_text(image.tree.layers[0].get_table()->read_table()->get_bytes()) ==
+                to_text(expected.tree.layers[0].get_table()->read_table()->get_bytes()));
     for (const TarEntry& entry : entries) {
       ASSERT_TRUE(image.read_file(*image.merged->find_file(entry.path)) == entry.contents);
     }

@@ -43,9 +43,10 @@ struct MergedFile {
 // Aborts on an image that the kernel would refuse.
 class MergedTree {
  public:
-  explicit MergedTree(const FileTree& tree) : tree_(tree) {
+  explicit MergedTree(const FileTree& tree) {
     std::vector<Location> roots;
     for (const std::uint32_t index : tree.list_mounted_layers()) {
+      metadata_[index] = tree.layers[index].read_metadata().value();
       const auto superblock =
           read_record<erofs::Superblock>(get_metadata(index), erofs::kSuperblockOffset);
       roots.emplace_back(index, superblock.root_inode_number);
@@ -88,7 +89,7 @@ class MergedTree {
   }
 
   std::string_view get_metadata(std::uint32_t layer_index) const {
-    const Bytes bytes = tree_.layers[layer_index].get_metadata();
+    const Bytes bytes = metadata_.at(layer_index).get_bytes();
     return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
   }
 
@@ -178,7 +179,7 @@ class MergedTree {
     }
   }
 
-  const FileTree tree_;
+  std::map<std::uint32_t, TableBytes> metadata_;
   MergedFile root_{S_IFDIR | 0755};
   std::map<Location, MergedFile> files_;
   std::deque<std::pair<MergedFile*, std::vector<Location>>> pending_;

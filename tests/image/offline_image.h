@@ -37,9 +37,10 @@ struct OfflineImage {
          .inflate_in_parallel = inflate_in_parallel,
          .limits = limits},
         workers));
-    RACKPOOL_ASSIGN(mapped, MappedTable::map(file.get()));
-    layer_files.push_back(mapped);
-    RACKPOOL_ASSIGN(table, LayerTable::parse(mapped.get_bytes()));
+    RACKPOOL_ASSIGN(reader, TableReader::open(file.get()));
+    RACKPOOL_ASSIGN(bytes, reader->read_table());
+    layer_files.push_back(bytes);
+    RACKPOOL_ASSIGN(table, LayerTable::parse(bytes.get_bytes()));
     layers.push_back(table);
     return {};
   }
@@ -52,12 +53,13 @@ struct OfflineImage {
       const FileDescriptor file(::memfd_create("tree", MFD_CLOEXEC));
       RACKPOOL_TRY(builder.add_layer(layer));
       RACKPOOL_TRY(builder.write_table(tree.layers.size(), file.get()));
-      RACKPOOL_ASSIGN(parsed, MappedTable::map(file.get()).and_then(LayerTree::open));
+      RACKPOOL_ASSIGN(parsed, TableReader::open(file.get()).and_then(LayerTree::open));
       tree.layers.push_back(parsed);
     }
     merged.emplace(tree);
     // Nothing hides a file of the top layer, so its recorded path leads to it.
-    for (const FileRecord& file : tree.layers.back().get_files()) {
+    RACKPOOL_ASSIGN(files, tree.layers.back().read_files());
+    for (const FileRecord& file : files) {
       const auto found = merged->find_file(tree.layers.back().get_path(file));
       RACKPOOL_ASSERT(found && (S_ISDIR((*found)->mode) ||  // The path is too long.
                                 (*found)->image_offset / erofs::kBlockBytes == file.first_block));
@@ -71,7 +73,7 @@ struct OfflineImage {
     RACKPOOL_ASSERT(
         tree.plan_read({layer_index, offset, std::as_writable_bytes(std::span(bytes))}, slices));
     for (const PageSlice& slice : slices) {
-      pages.at(tree.find_page(slice.layer_index, slice.page_index)->digest)
+      pages.at(slice.page.digest)
           .copy(reinterpret_cast<char*>(slice.output.data()), slice.output.size(), slice.offset);
     }
     return bytes;
@@ -116,7 +118,7 @@ struct OfflineImage {
 
   std::mutex mutex;
   std::map<Digest, std::string> pages;
-  std::vector<MappedTable> layer_files;
+  std::vector<TableBytes> layer_files;
   std::vector<LayerTable> layers;
   FileTree tree;
   std::optional<MergedTree> merged;

@@ -206,8 +206,11 @@ std::vector<Digest> StoreFixture::list_content_pages() const {
       // The store may have deleted the table of an obsolete image meanwhile.
       const FileDescriptor file(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
       if (!file) continue;
-      const LayerTree tree = MappedTable::map(file.get()).and_then(LayerTree::open).value();
-      for (const PageRecord& page : tree.get_pages()) digests.push_back(page.digest);
+      const auto pages = TableReader::open(file.get())
+                             .value()
+                             ->read_section<PageRecord>(TreeSection::pages)
+                             .value();
+      for (const PageRecord& page : pages) digests.push_back(page.digest);
     }
   }
   return digests;

@@ -87,9 +87,10 @@ TEST_F(TreeDescriptorTest, ReadAheadAcceptsARecordFromAnotherChainsTable) {
   const auto layer = layers.find_layer(3);
 
   ASSERT_THAT(chains[1].load_tables(), IsOk());
-  const FileRecord& file = layer->get_tree().get_files().back();
+  const TablePointer table = layer->get_tree().get_table();
+  const FileRecord file = layer->get_tree().read_files()->back();
   ASSERT_THAT(chains[0].load_tables(), IsOk());
-  ASSERT_NE(&file, &layer->get_tree().get_files().back());
+  ASSERT_NE(table, layer->get_tree().get_table());
   EXPECT_TRUE(mount::choose_read_ahead(*layer, file).empty());
   EXPECT_TRUE(layer->is_file_requested->back());
 }

@@ -141,8 +141,8 @@ class TraceEncodingTest : public ::testing::Test {
     ASSERT_TRUE(image_.add_layer(
         build_tar({make_sparse_file("large", 1 << 30, {{0, "x"}}), make_file("small", "text")})));
     ASSERT_TRUE(image_.merge_layers());
-    large_block_ = image_.tree.layers[0].get_files()[0].first_block;
-    small_block_ = image_.tree.layers[0].get_files()[1].first_block;
+    large_block_ = image_.tree.layers[0].read_file(0)->first_block;
+    small_block_ = image_.tree.layers[0].read_file(1)->first_block;
   }
 
   ReadTrace encode_and_decode(const ReadTrace& trace) const {
@@ -196,8 +196,9 @@ TEST_F(TraceEncodingTest, DamagedBytesGiveOnlyRangesInsideFiles) {
     for (const auto& ranges : {trace.replayed_ranges, trace.candidate_ranges}) {
       for (const auto& [layer_index, first_block, block_count] : ranges) {
         const image::LayerTree& layer = image_.tree.layers.at(layer_index);
-        ASSERT_NE(layer.find_file(first_block), nullptr);
-        ASSERT_EQ(layer.find_file(first_block), layer.find_file(first_block + block_count - 1));
+        const image::FileRecord file = layer.find_file(first_block).value();
+        ASSERT_EQ(file.first_block,
+                  layer.find_file(first_block + block_count - 1).value().first_block);
       }
     }
   }

@@ -2,34 +2,22 @@
 
 import os
 import shutil
-import signal
-import socket
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
 from container_fixtures import (  # noqa: F401
-    compute_sha256, create_registry, generate_bytes, list_host_mounts, push_shell_image,
-    receive_keeper_descriptors, requires_containers, run_shell, start_shell)
+    create_registry, list_host_mounts, push_shell_image, requires_containers, run_shell,
+    start_shell)
 from image_builder import list_program_entries
-from rack_driver import Rack, wait_until
+from rack_driver import wait_until
 from test_layer_mounts import mount_snapshot, unpack_image
-from test_mount import find_keeper
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
 
 pytestmark = requires_containers
 
 RETAINED_LAYER_COUNT = 64
-# The keeper of version 0.1, which holds the FUSE device and the journal only.
-OLD_KEEPER_SOURCE = """
-import os, socket, struct, sys
-listener, *descriptors = map(int, sys.argv[1:])
-listener = socket.socket(fileno=listener)
-while True:
-    socket.send_fds(listener.accept()[0], [struct.pack("i", os.getpid())], descriptors)
-"""
 
 
 def count_runc_mounts(rack, image):
@@ -125,32 +113,3 @@ def test_layers_of_old_snapshots_leave_the_host_and_return_on_demand(snapshots, 
     assert snapshots.get_mount("Mounts", "1") == mounts[1]
     with mount_snapshot(mounts[1], tmp_path / "root") as root:
         assert os.listdir(root) == ["1"]
-
-
-def test_keeper_without_namespaces_is_replaced_under_a_running_container(rack, registry, tmp_path):
-    data = generate_bytes(1 << 20)
-    image = push_shell_image(registry, {"data": data})
-    container = start_shell(rack, image, "read line; sha256sum < /data")
-    rack.inject_fault("kill", 0)
-    address = rack.directory / "nodes/0/mount/keeper.sock"
-    with receive_keeper_descriptors(rack) as descriptors, socket.socket(socket.AF_UNIX) as listener:
-        address.unlink()
-        listener.bind(str(address))
-        listener.listen()
-        inherited = [listener.fileno(), *descriptors[:2]]
-        old_keeper = subprocess.Popen(
-            [sys.executable, "-c", OLD_KEEPER_SOURCE, *map(str, inherited)], pass_fds=inherited)
-    try:
-        os.kill(find_keeper(rack), signal.SIGKILL)
-        # The first attempt cannot start a keeper.
-        for name in ("rackpool", "rackpool-node"):
-            shutil.copy(rack.program.with_name(name), tmp_path)
-        Rack(rack.directory, tmp_path / "rackpool").inject_fault("restart", 0, check=False)
-        assert "rackpool-mount-keeper: No such file" in rack.read_log(0)
-        rack.inject_fault("restart", 0)
-        assert old_keeper.wait(30) == -signal.SIGKILL
-    finally:
-        old_keeper.kill()
-    rack.inject_fault("restart", 0)
-    assert container.communicate(b"\n")[0].decode()[:64] == compute_sha256(data)
-    assert run_shell(rack, image, "sha256sum /data")[:64] == compute_sha256(data)

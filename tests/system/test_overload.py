@@ -1,4 +1,4 @@
-"""A node refuses the pulls that queue for a load permit while its TCP link is congested."""
+"""A node refuses queued starts and pulls while its TCP link is congested."""
 
 import subprocess
 from contextlib import contextmanager
@@ -57,3 +57,18 @@ def test_queued_start_has_no_timeout_on_a_healthy_link(make_rack, registry):
             start.wait(QUEUE_TIMEOUT_S + 2)
     stderr = start.communicate(timeout=60)[1]
     assert start.returncode == 0, stderr
+
+
+def test_starts_on_a_congested_link_are_admitted_two_at_a_time_or_refused(make_rack, registry):
+    """One of these starts alone takes over 30 s at this delay."""
+    rack = make_rack(2, "256MiB", None, transport="tcp")
+    images = [push_shell_image(registry, build_layer({"data": generate_bytes(4 << 20, seed)},
+                                                     "none"), name=f"app{seed}")
+              for seed in range(4)]
+    with delay_link(rack, 0, "50ms"):
+        starts = [rack.spawn_command("run", image, "--", "sh", "-c", "exit 0") for image in images]
+        # After 20 s, `torture` reports a call as blocked.
+        wait_until(lambda: sum(start.poll() is None for start in starts) <= 2, timeout_s=20)
+    errors = b"".join(start.communicate(timeout=120)[1] for start in starts)
+    assert sorted(start.returncode for start in starts) == [0, 0] + [EXIT_UNAVAILABLE] * 2, errors
+    assert errors.count(b"the node is overloaded") == 2

@@ -1,6 +1,7 @@
 """The disk loses or damages a node's database of images and mounts, and the node restarts."""
 
 import contextlib
+import os
 import sqlite3
 from pathlib import Path
 
@@ -10,8 +11,8 @@ from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, run_shell, start_shell)
 from image_builder import build_image
 from node_records import (damage_image_record, edit_database, get_database_path,
-                          list_image_records, list_leases)
-from rack_driver import wait_until
+                          list_image_records, list_leases, read_database_bytes)
+from rack_driver import EXIT_CORRUPT, wait_until
 from stored_files import PAGE_BYTES, zero_page
 from test_disk_failures import drop_cached_pages, mount_thin_disk  # noqa: F401
 from test_tree_restore import kill_node_and_keeper
@@ -96,3 +97,19 @@ def test_damaged_page_of_the_database_fails_only_its_images(make_rack, registry)
     listing = rack.run_command("images", node=0).stdout.decode()
     assert images[0] not in listing and images[-1] in listing
     assert (rack.mount_image(images[-1]) / "file").read_bytes() == b"15"
+
+
+def test_damaged_database_is_reported_and_kept(make_rack, registry):
+    rack, image = make_rack(1), push_shell_image(registry, {"file": b"contents"})
+    rack.mount_image(image)
+    kill_node_and_keeper(rack)
+    edit_database(rack, "SELECT * FROM images")
+    zero_page(get_database_path(rack), 0)
+    contents = read_database_bytes(rack)
+    rack.inject_fault("restart", 0)
+    rack.put_value("key", b"value", node=0)
+    rack.expect_error(EXIT_CORRUPT, "records.db", "mount", image)
+    assert "records.db" in rack.read_log(0)
+    assert read_database_bytes(rack) == contents
+    os.unlink(get_database_path(rack))
+    assert run_shell(rack, image, "cat file") == "contents"

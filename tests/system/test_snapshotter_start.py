@@ -13,11 +13,26 @@ import pytest
 
 from containerd_driver import Service
 from rack_driver import IS_SANITIZED, block_fsync, needs_root, wait_until
+from test_blocked_reads import provide_processes, wait_for_exit  # noqa: F401
+from test_layer_mounts import preload_library
+from test_snapshot_service import Snapshots
 
 pytestmark = needs_root
 
 CLIENT_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
 SETTINGS_FRAME_TYPE = 4
+# gRPC and the metrics server call this function. It fails while $FAULT_FILE exists.
+NO_DESCRIPTOR_SOURCE = r"""
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int epoll_create1(int flags) {
+  if (access(getenv("FAULT_FILE"), F_OK) != 0) return syscall(SYS_epoll_create1, flags);
+  errno = EMFILE;
+  return -1;
+}
+"""
 
 
 def complete_handshake(socket_path):
@@ -90,3 +105,28 @@ def test_snapshotter_without_descriptors_answers_or_closes_a_connection(make_rac
             return connection.recv(1)
 
     wait_until(is_handshake_answered)
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer interposes the functions that wait")
+def test_node_start_ends_while_grpc_lacks_a_descriptor(make_rack, start_process, tmp_path,
+                                                       monkeypatch):
+    rack, fault_file = make_rack(1, "32MiB", None), tmp_path / "fault"
+    # A node with a snapshot directory initialises gRPC at its start.
+    snapshots = Snapshots(rack)
+    with snapshots.channel:
+        snapshots.list_snapshots()
+    preload_library(NO_DESCRIPTOR_SOURCE, tmp_path, monkeypatch)
+    monkeypatch.setenv("FAULT_FILE", str(fault_file))
+    fault_file.touch()
+    try:
+        restart = start_process(rack.build_command("fault", "restart", node=0))
+        wait_until(lambda: "waits for a free file descriptor" in rack.read_log(0))
+        exit_code = wait_for_exit(restart, timeout_s=5)
+    finally:
+        fault_file.unlink()
+    restart.wait(60)
+    assert exit_code is not None, "the node neither started nor exited within 5 s"
+    rack.inject_fault("restart", 0)
+    snapshots = Snapshots(rack)
+    with snapshots.channel:
+        assert snapshots.list_snapshots() == {}

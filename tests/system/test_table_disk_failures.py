@@ -1,26 +1,25 @@
-"""A node's tables are on a disk that loses writes, and the kernel reclaims their pages."""
+"""A node's tables are on a disk that loses writes, changes blocks or fails reads."""
 
 import contextlib
-import ctypes
+import fcntl
 import os
-import re
-from pathlib import Path
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from container_fixtures import (  # noqa: F401
-    LIBC, create_registry, generate_bytes, push_shell_image, requires_containers)
-from image_builder import Entry, build_image, make_symlink
+    create_registry, evict_pages, generate_bytes, push_shell_image, requires_containers)
+from image_builder import build_image
 from rack_driver import wait_until
-from test_disk_failures import ThinDisk, lock_cached_pages, run_shell
+from test_disk_failures import ThinDisk, drop_cached_pages, run_shell
 
 pytestmark = requires_containers
 
-SYS_PROCESS_MADVISE, MADV_PAGEOUT = 440, 21
-# kRetainedCopyBytes in table_store.cc.
-RETAINED_COPY_BYTES = 64 << 20
-# Their tree table is large enough to be mapped.
-FILES = {f"data/{index}": generate_bytes(100, index) for index in range(3000)}
+FIBMAP, BLOCK_BYTES = 1, 4096
+# Their tree table has several blocks that a mount does not read.
+FILES = {f"data/{index}": generate_bytes(100, index) for index in range(12_000)}
 
 
 class TableDisk(ThinDisk):
@@ -49,43 +48,12 @@ def mount_table_disk(tmp_path):
 
 @pytest.fixture(name="rack")
 def start_rack_with_table_disk(disk, make_rack):
-    rack = make_rack(nodes=1, pool_size="256MiB", cache_mode=None)
+    rack = make_rack(nodes=2, pool_size="64MiB", cache_mode=None)
     # The node creates this directory for its first image.
     directory = rack.directory / "nodes/0/images"
     directory.mkdir(mode=0o700)
     (directory / "tables").symlink_to(disk.tables)
     return rack
-
-
-def push_large_tables(registry):
-    """Returns an image whose layer table and tree table together exceed RETAINED_COPY_BYTES."""
-    links = [make_symlink(f"link{index}", f"{index:04000}") for index in range(9000)]
-    # The size of the layer raises the limit of its tables.
-    padding = Entry("padding", generate_bytes(1 << 20))
-    return registry.push_image("large", build_image([[*links, padding]]))
-
-
-def list_table_mappings(rack):
-    """Returns the start, the end and the private bytes of each mapped table."""
-    text = Path(f"/proc/{rack.get_node_status(0)['pid']}/smaps").read_text()
-    pattern = r"^(\w+)-(\w+) [^\n]*/disk/tables/.*?^Anonymous: +(\d+) kB"
-    return [(int(start, 16), int(end, 16), int(size_kib) << 10)
-            for start, end, size_kib in re.findall(pattern, text, re.MULTILINE | re.DOTALL)]
-
-
-def has_released_copies(rack):
-    return sum(size for _, _, size in list_table_mappings(rack)) <= RETAINED_COPY_BYTES
-
-
-def reclaim_tables(rack):
-    """Does to the node's mapped tables what memory pressure does."""
-    process = os.pidfd_open(rack.get_node_status(0)["pid"])
-    try:
-        for start, end, _ in list_table_mappings(rack):
-            vector = (ctypes.c_ulong * 2)(start, end - start)
-            LIBC.syscall(SYS_PROCESS_MADVISE, process, vector, ctypes.c_ulong(1), MADV_PAGEOUT, 0)
-    finally:
-        os.close(process)
 
 
 def read_files(rack, image):
@@ -95,22 +63,53 @@ def read_files(rack, image):
     return result.stdout == b"".join(FILES[name] for name in names)
 
 
-@pytest.mark.parametrize("has_large_tables", [False, True])
-def test_files_are_intact_after_a_failed_write_back(disk, rack, registry, has_large_tables):
+def zero_blocks_on_disk(disk, path):
+    with open(path, "rb") as file, open(disk.image, "r+b") as image:
+        os.fsync(file.fileno())
+        for index in range(path.stat().st_size // BLOCK_BYTES):
+            [block] = struct.unpack("i", fcntl.ioctl(file, FIBMAP, struct.pack("i", index)))
+            if block != 0:
+                os.pwrite(image.fileno(), bytes(BLOCK_BYTES), block * BLOCK_BYTES)
+    drop_cached_pages(path)
+
+
+def test_files_are_intact_after_a_failed_write_back(disk, rack, registry):
     image = push_shell_image(registry, FILES)
     with disk.fail_writes():
         rack.mount_image(image)
-    # The node's own fdatasync succeeds: the error has been reported, and the disk works again.
     for table in disk.tables.iterdir():
         with open(table, "rb") as file, contextlib.suppress(OSError):
             os.fsync(file.fileno())
-    if has_large_tables:
-        with contextlib.ExitStack() as stack:
-            for table in disk.tables.iterdir():
-                stack.enter_context(lock_cached_pages(table))
-            rack.mount_image(push_large_tables(registry))
-            wait_until(lambda: has_released_copies(rack), timeout_s=60)
-    assert list_table_mappings(rack)
-    reclaim_tables(rack)
+        drop_cached_pages(table)
     assert read_files(rack, image)
-    assert ("keeping a table in memory" in rack.read_log(0)) == has_large_tables
+    assert "discarding damaged table" in rack.read_log(0)
+
+
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_files_are_intact_after_the_disk_changes_a_verified_table(disk, rack, registry,
+                                                                  is_read_only):
+    image = push_shell_image(registry, FILES)
+    rack.mount_image(image)
+    for table in disk.tables.iterdir():
+        zero_blocks_on_disk(disk, table)
+    if is_read_only:
+        run_shell(f"chattr +i {disk.tables}")
+    registry.reset_counters()
+    assert read_files(rack, image)
+    assert "discarding damaged table" in rack.read_log(0)
+    assert registry.count_blob_bytes() == 0
+
+
+def test_read_waits_for_the_rebuild_of_a_damaged_table(disk, rack, registry):
+    root = rack.mount_image(registry.push_image("app", build_image([FILES])))
+    for table in disk.tables.iterdir():
+        zero_blocks_on_disk(disk, table)
+    registry.stop_server()
+    evict_pages(rack, keeps_values=False)
+    with ThreadPoolExecutor(1) as executor:
+        contents = executor.submit((root / "data/5000").read_bytes)
+        wait_until(lambda: "discarding damaged table" in rack.read_log(0))
+        time.sleep(1)
+        assert not contents.done()
+        registry.start_server()
+        assert contents.result(60) == FILES["data/5000"]

@@ -45,9 +45,25 @@ def test_tables_of_one_tenant_leave_space_for_another_tenant(small_rack, registr
     assert result.returncode == 0, result.stderr
 
 
+def test_tables_of_two_tenants_leave_space_for_a_third(small_rack, registry):
+    numbers = itertools.count()
+
+    def mount_sparse_image(tenant, file_bytes):
+        name = f"sparse-{next(numbers)}"
+        image = registry.push_image(name, build_image([build_sparse_layer(name, file_bytes)]))
+        return small_rack.run_command("mount", image, tenant=tenant, check=False)
+
+    for tenant, file_bytes in itertools.product(("first", "second"), (3072 * MIB, 256 * MIB)):
+        while (result := mount_sparse_image(tenant, file_bytes)).returncode == 0:
+            pass
+        assert "the budget for" in result.stderr
+    result = mount_sparse_image("third", 768 * MIB)
+    assert result.returncode == 0, result.stderr
+
+
 def test_cached_tables_count_towards_the_tenants_share(small_rack, registry):
-    # Each image has 3.4 MiB of tables.
-    images = [registry.push_image(name, build_image([build_sparse_layer(name, 3072 * MIB)]))
+    # Each image has 2.3 MiB of tables.
+    images = [registry.push_image(name, build_image([build_sparse_layer(name, 2048 * MIB)]))
               for name in ("first", "second")]
     for image in images:
         small_rack.run_command("pull", image)

@@ -78,6 +78,10 @@ struct RackLayout {
   [[nodiscard]] std::filesystem::path get_stopped_marker_file() const {
     return get_nodes_directory() / "rackpool.stopped";
   }
+  // See DiskReserve.
+  [[nodiscard]] std::filesystem::path get_reserve_file() const {
+    return get_nodes_directory() / "rackpool.reserve";
+  }
   [[nodiscard]] ProcessLayout get_node(NodeId node_id) const {
     return {get_nodes_directory() / std::to_string(static_cast<std::uint32_t>(node_id))};
   }

@@ -22,6 +22,7 @@
 #include "core/base/standard_descriptors.h"
 #include "core/node/access.h"
 #include "services/daemon/client.h"
+#include "services/daemon/disk_reserve.h"
 #include "services/daemon/http_server.h"
 #include "services/daemon/image_handlers.h"
 #include "services/daemon/metric_sources.h"
@@ -181,10 +182,18 @@ class Daemon {
 
   // Returns when `stop_signal` is readable, or if a service cannot start.
   Status serve_requests(const FileDescriptor& stop_signal) {
+    std::optional<DiskReserve> disk_reserve(
+        RackLayout{location_.rack_directory}.get_reserve_file());
     // Containers may be waiting for the replies to their reads, and an earlier boot may have left
     // pins.
     if (std::filesystem::exists(layout_.get_mount_directory()) || !settings_.fsdax_device.empty()) {
-      RACKPOOL_TRY(image_services_.open_services());
+      const Result<ImageServices*> services = image_services_.open_services();
+      // A damaged database fails only the requests for images, each of which opens it again.
+      if (has_error(services, ErrorCode::corrupt)) {
+        spdlog::error("this node cannot serve images: {}", services.error().describe());
+      } else {
+        RACKPOOL_TRY(services);
+      }
     }
     RACKPOOL_TRY(start_snapshotter());
     RACKPOOL_TRY(start_metrics());
@@ -194,6 +203,7 @@ class Daemon {
       return Message{{"state", join_state_.load()}};
     };
     RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_control_socket()));
+    disk_reserve.reset();
     serve_control_socket(listener.get(), stop_signal.get(), handlers_);
     spdlog::info("leaving the rack");
     mount::mask_fuse_mount(layout_.get_mount_directory());

@@ -19,9 +19,21 @@ Result<ReadPlan> plan_read(const FileTree& tree, const ImageRange& range) {
   ReadPlan plan;
   RACKPOOL_TRY(tree.plan_read(range, plan.slices));
   plan.lookups.reserve(plan.slices.size());
-  for (const PageSlice& slice : plan.slices) {
-    const PageRecord& page = *tree.find_page(slice.layer_index, slice.page_index);
-    plan.lookups.push_back({make_content_key(page.digest), slice.output, slice.offset});
+  for (const PageSlice& slice : plan.slices)
+    plan.lookups.push_back({make_content_key(slice.page.digest), slice.output, slice.offset});
+  return plan;
+}
+
+Result<ReadPlan> repair_and_plan_read(detail::ChainState& chain, const ImageRange& range,
+                                      TimePoint arrival_time) {
+  const FileTree& tree = chain.get_tree();
+  if (tree.layers.at(range.layer_index).get_table()->is_damaged())
+    RACKPOOL_TRY(chain.repair_tables(arrival_time));
+  Result<ReadPlan> plan = plan_read(tree, range);
+  // A hard link reads the table of a lower layer too. Each table fails at most once.
+  for (std::size_t count = 0; !plan && count <= range.layer_index; ++count) {
+    RACKPOOL_TRY(chain.repair_tables(arrival_time));
+    plan = plan_read(tree, range);
   }
   return plan;
 }
@@ -50,7 +62,7 @@ Status Chain::read(const ImageRange& range, TimePoint arrival_time,
                    const std::function<bool()>& is_needed) const {
   Context& context = state_->get_context();
   RACKPOOL_TRY(load_tables());
-  RACKPOOL_ASSIGN(plan, plan_read(get_tree(), range));
+  RACKPOOL_ASSIGN(plan, repair_and_plan_read(*state_, range, arrival_time));
   RACKPOOL_TRY(context.pool.look_up_pages(plan.lookups, page_cache::PageAccess::read));
   for (std::size_t index = 0; index < plan.slices.size(); ++index) {
     if (is_page_hit(plan.lookups[index])) continue;
@@ -60,15 +72,15 @@ Status Chain::read(const ImageRange& range, TimePoint arrival_time,
       if (is_needed && !is_needed()) return std::vector<std::string>();
       return list_layer_holders(context.catalog, diff_id, get_tenant());
     };
-    RACKPOOL_TRY(state_->get_refetcher().read_page(
-        {.list_tenants = list_tenants,
-         .diff_id = diff_id,
-         .page_index = slice.page_index,
-         .expected = *get_tree().find_page(slice.layer_index, slice.page_index),
-         .offset = slice.offset,
-         .output = slice.output,
-         .arrival_time = arrival_time,
-         .stop_token = context.stop_source.get_token()}));
+    RACKPOOL_TRY(
+        state_->get_refetcher().read_page({.list_tenants = list_tenants,
+                                           .diff_id = diff_id,
+                                           .page_index = slice.page_index,
+                                           .expected = slice.page,
+                                           .offset = slice.offset,
+                                           .output = slice.output,
+                                           .arrival_time = arrival_time,
+                                           .stop_token = context.stop_source.get_token()}));
   }
   return {};
 }

@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
+#include "core/base/waiting.h"
 #include "services/image/pull/layer_source.h"
 #include "services/image/store.h"
 
@@ -11,6 +12,7 @@ namespace rackpool::image {
 namespace {
 
 constexpr std::size_t kPrefetchThreadCount = 8;
+constexpr Duration kRepairRetryDelay = std::chrono::milliseconds(250);
 
 // Fetches what the pool lacks of the layer's pages from `index` to `end_index`.
 Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
@@ -106,6 +108,32 @@ Status ChainState::load_tables() {
       current_tree_.compare_exchange_strong(expected, tree.get()))
     loaded_tree_ = std::move(tree);
   return {};
+}
+
+bool ChainState::has_damaged_table() const {
+  return std::ranges::any_of(get_tree().layers, [](const LayerTree& layer) {
+    return layer.has_table() && layer.get_table()->is_damaged();
+  });
+}
+
+Status ChainState::repair_tables(TimePoint arrival_time) {
+  const std::stop_token stop_token = context_.stop_source.get_token();
+  while (true) {
+    std::unique_lock lock(repair_mutex_);
+    if (!has_damaged_table()) return {};
+    // The table store repairs the tables that this chain holds when they are opened again.
+    const Result<FileTree> tree = open_tree(context_, *record_, layers_, stop_token);
+    if (!has_damaged_table()) return {};
+    lock.unlock();
+    if (tree) return make_error(ErrorCode::corrupt, "a rebuilt table differs from the damaged one");
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (is_refusal(tree.error()) || stop_token.stop_requested() ||
+        repair_timeout_.has_expired(arrival_time, {}, now)) {
+      repair_timeout_.record_expiry(now);
+      return tl::unexpected(tree.error());
+    }
+    sleep_unless_stopped(kRepairRetryDelay, stop_token);
+  }
 }
 
 }  // namespace detail

@@ -3,6 +3,7 @@
 
 #include "services/image/pull/puller.h"
 #include "services/image/refetch/refetcher.h"
+#include "services/support/retry_timeout.h"
 
 namespace rackpool::image::detail {
 
@@ -20,6 +21,10 @@ class ChainState {
   [[nodiscard]] std::span<const ImageLayer> get_layers() const { return layers_; }
   [[nodiscard]] const FileTree& get_tree() const { return *current_tree_; }
   [[nodiscard]] Status load_tables();
+  [[nodiscard]] bool has_damaged_table() const;
+  // Replaces the damaged tree tables from the pool, or builds them again. During an outage, it
+  // waits until the retry timeout after `arrival_time`.
+  [[nodiscard]] Status repair_tables(TimePoint arrival_time);
   [[nodiscard]] Context& get_context() const { return context_; }
   [[nodiscard]] Refetcher& get_refetcher() const { return refetcher_; }
 
@@ -40,6 +45,9 @@ class ChainState {
   // Replaces a `tree_` that has no tables.
   std::shared_ptr<const FileTree> loaded_tree_;
   std::atomic<const FileTree*> current_tree_{tree_.get()};
+  // Makes the readers of a damaged table share one repair.
+  std::mutex repair_mutex_;
+  RetryTimeout repair_timeout_{context_.options.retry_timeout};
   std::atomic<bool> is_idle_{true};
 };
 

@@ -49,11 +49,12 @@ class LayerMeter {
     usage.size_bytes = layer.size_bytes;
     RACKPOOL_ASSIGN(file, context_.tables.read_table(make_layer_table_name(layer)));
     if (!file) return {};
-    RACKPOOL_ASSIGN(table, LayerTable::parse(file->get_bytes()));
+    const auto pages = file->read_section<PageRecord>(LayerSection::pages);
+    if (!pages) return {};
     usage.size_bytes = 0;
     // Sampling by digest selects the same pages in every layer.
     std::vector<PageRecord> sample;
-    for (const PageRecord& page : table.shared.pages) {
+    for (const PageRecord& page : *pages) {
       usage.size_bytes += page.size;
       if (sample.empty() || DigestHash()(page.digest) % sample_period_ == 0) sample.push_back(page);
     }

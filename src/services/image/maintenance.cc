@@ -51,7 +51,6 @@ void Maintenance::run_disk_step() {
   // A load leaves freed memory in the arenas of many threads.
   const std::uint64_t count = context_.layer_load_count + context_.catalog.get_change_count();
   if (std::exchange(trimmed_change_count_, count) != count) ::malloc_trim(0);
-  context_.tables.release_private_copies(context_.stop_source.get_token());
 }
 
 // An update takes time in proportion to all layers of the node and the rack, so a node with many

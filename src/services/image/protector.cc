@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/hash.h"
 
@@ -51,8 +50,10 @@ Status Protector::run_step() {
     const bool is_new = !is_mapped && std::exchange(opened.is_new, false);
     if (is_new || (id + step_count_) % metadata_period == 0) {
       // This also copies the table to the node's disk, for refetches after its eviction.
-      if (!opened.table && !is_mapped)
-        opened.table = find_layer_table(context_, *opened.layer).value_or(std::nullopt);
+      if ((!opened.table || opened.table->is_damaged()) && !is_mapped) {
+        const auto found = find_layer_table(context_, *opened.layer).value_or(std::nullopt);
+        opened.table = found ? found->file : nullptr;
+      }
       if ((opened.table || is_mapped) && opened.restores_metadata)
         std::ignore = restore_metadata(opened);
     }
@@ -134,14 +135,19 @@ Status Protector::assign_layers() {
 
 // Protection covers a page's whole segment, so every step reaches nearly all of a layer's segments.
 Status Protector::protect_pages(const OpenedLayer& opened, std::size_t stride) {
-  const auto pages = get_checked(opened.table).table.shared.pages;
-  const std::size_t end = opened.use.size_bytes == 0
-                              ? 0
-                              : pages.size() * opened.protected_bytes / opened.use.size_bytes;
-  std::vector<Key> keys;
+  const std::uint64_t page_count =
+      opened.table->get_sections().count_records<PageRecord>(LayerSection::pages);
+  const std::size_t end =
+      opened.use.size_bytes == 0 ? 0 : page_count * opened.protected_bytes / opened.use.size_bytes;
+  std::vector<Digest> digests;
   for (std::size_t index = (opened.use.blob + step_count_) % stride; index < end; index += stride) {
-    keys.push_back(make_content_key(pages[index].digest));
+    const auto page = opened.table->read_record<PageRecord>(LayerSection::pages, index);
+    // A later step replaces the damaged table.
+    if (!page) break;
+    digests.push_back(page->digest);
   }
+  std::vector<Key> keys(digests.size());
+  std::ranges::transform(digests, keys.begin(), make_content_key);
   return protect_keys(keys, opened.use).map([](std::size_t) {});
 }
 
@@ -154,7 +160,7 @@ Status Protector::restore_metadata(const OpenedLayer& opened) {
     RACKPOOL_ASSIGN(present_count, protect_keys(keys, opened.use));
     if (!keys.empty() && present_count == keys.size()) continue;
     RACKPOOL_ASSIGN(table, context_.tables.find_table(name));
-    if (table) RACKPOOL_TRY(context_.tables.publish_table(name, *table));
+    if (table) RACKPOOL_TRY(context_.tables.publish_table(name, table));
   }
   const LayerProofs proofs(
       context_.pool, *opened.record,

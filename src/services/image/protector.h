@@ -47,7 +47,8 @@ class Protector {
     const ImageLayer* layer = nullptr;
     LayerUse use;
     Digest identity;
-    std::optional<OpenLayer> table;
+    // The layer table, or null.
+    TablePointer table;
     // This node's assignment.
     std::uint64_t protected_bytes = 0;
     bool restores_metadata = false;

@@ -127,18 +127,21 @@ struct LayerRead {
     return {buffer->data(), size};
   }
 
-  void reply_with_data(MutableBytes data) const {
-    const std::size_t metadata_bytes = layer->get_tree().get_metadata().size();
+  // `data` is from the chain of `user`. Returns false, without a reply, if its table is damaged.
+  [[nodiscard]] bool reply_with_data(const LayerUser& user, MutableBytes data) const {
+    const std::size_t metadata_bytes = user.get_layer_tree().get_metadata_bytes();
     if (is_two_device_image && offset == 0)
       add_device_table(data, metadata_bytes, relocation_offset);
     if (offset >= metadata_bytes) {
       get_file_system(request).read_bytes.fetch_add(size, std::memory_order_relaxed);
-    } else if (relocation_offset != 0) {
-      layer->relocator->relocate_entries(layer->get_tree(), offset, data);
+    } else if (relocation_offset != 0 &&
+               !layer->relocator->relocate_entries(user.get_layer_tree(), offset, data)) {
+      return false;
     }
     get_file_system(request).read_durations.record_duration(std::chrono::steady_clock::now() -
                                                             arrival_time);
     ::fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
+    return true;
   }
 };
 
@@ -149,8 +152,15 @@ void read_blocking(FileSystem& file_system, const LayerRead& read, const LayerUs
     return file_system.layers.find_layer(read.layer->number) != nullptr;
   };
   const MutableBytes buffer = read.get_buffer();
-  if (user.tree->chain.read({user.layer_index, read.offset, buffer}, read.arrival_time, is_served))
-    return read.reply_with_data(buffer);
+  const auto read_image = [&] {
+    return user.tree->chain.read({user.layer_index, read.offset, buffer}, read.arrival_time,
+                                 is_served);
+  };
+  // The second read repairs a table in which the first reply has found damage.
+  if (read_image() && (read.reply_with_data(user, buffer) ||
+                       (read_image() && read.reply_with_data(user, buffer)))) {
+    return;
+  }
   ++file_system.failed_read_count;
   ::fuse_reply_err(read.request, EIO);
 }
@@ -195,8 +205,8 @@ void defer_until_restored(FileSystem& file_system, LayerRead read, fuse_ino_t in
 // Reads ahead of a program's miss, and records both for the trace of its container.
 void observe_miss(FileSystem& file_system, const LayerRead& read) {
   const std::uint32_t first_block = read.offset / kBlockBytes;
-  const image::FileRecord* const file = read.layer->get_tree().find_file(first_block);
-  if (file == nullptr || file_system.prefetcher.is_read_ahead(read.thread_id)) return;
+  const std::optional<image::FileRecord> file = read.layer->get_tree().find_file(first_block);
+  if (!file || file_system.prefetcher.is_read_ahead(read.thread_id)) return;
   const LayerUser& any_user = read.layer->users.front();
   std::vector<BlockRange> ranges;
   if (first_block == file->first_block) ranges = choose_read_ahead(*read.layer, *file);
@@ -231,13 +241,14 @@ void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, 
   if (size >= kLongReadBytes) file_system.channel->request_worker();
   const LayerUser& any_user = read.layer->get_any_user();
   const MutableBytes buffer = read.get_buffer();
-  if (any_user.tree->chain.read_cached({any_user.layer_index, read.offset, buffer})) {
-    read.reply_with_data(buffer);
-  } else if (file_system.prefetcher.is_read_ahead(thread_id)) {
+  if (!any_user.tree->chain.read_cached({any_user.layer_index, read.offset, buffer}) ||
+      !read.reply_with_data(any_user, buffer)) {
     // A prediction fetches nothing. The kernel repeats the request if a program needs the page.
-    ::fuse_reply_err(request, EIO);
-  } else {
-    defer_read(file_system, read);
+    if (file_system.prefetcher.is_read_ahead(thread_id)) {
+      ::fuse_reply_err(request, EIO);
+    } else {
+      defer_read(file_system, read);
+    }
   }
   observe_miss(file_system, read);
 }

@@ -74,12 +74,7 @@ Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key,
   RACKPOOL_TRY(check_diff_ids(chain, key));
   const std::vector<Digest> diff_ids = chain.list_diff_ids();
   for (std::size_t index = 0; index < diff_ids.size(); ++index) {
-    const image::LayerTree& layer = chain.get_tree().layers[index];
-    const auto origin = std::span(diff_ids).first(index + 1);
-    // The identity proves the same for a table without an origin, but takes 1 ms for each megabyte.
-    if (!layer.has_origin(origin) &&
-        image::compute_layer_identity(origin, layer.get_metadata(), layer.get_files()) !=
-            layer.get_identity()) {
+    if (!chain.get_tree().layers[index].has_origin(std::span(diff_ids).first(index + 1))) {
       return make_mismatch_error(key, concatenate("table ", index, " is that of another layer"));
     }
   }

@@ -17,7 +17,7 @@
 namespace rackpool::mount {
 
 // Opens the chain of `key`, and fails unless each of its tables was built from the manifest's
-// layer. It hashes all of their metadata. The other arguments are as for Store::open_chain.
+// layer. `stop_token` is as for Store::open_chain.
 [[nodiscard]] Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key,
                                                       const std::stop_token& stop_token = {});
 

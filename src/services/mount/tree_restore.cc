@@ -5,6 +5,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
+#include "services/image/pull/tree_provider.h"
 #include "services/mount/manifest_check.h"
 #include "services/mount/mount_server_state.h"
 
@@ -22,12 +23,6 @@ constexpr Duration kMaxRestoreDelay = std::chrono::seconds(30);
 
 void log_failed_restore(const TreeEntry& entry, const Error& error) {
   spdlog::warn("cannot restore tree {}: {}", entry.layout.name, error.describe());
-}
-
-// Whether the error is no outage, so that reads gain nothing by waiting.
-bool is_refusal(const Status& status) {
-  return has_error(status, ErrorCode::access_denied) || has_error(status, ErrorCode::not_found) ||
-         has_error(status, ErrorCode::corrupt);
 }
 
 // Returns the chains of the trees whose tables can be opened within kRebuildTimeout.
@@ -116,7 +111,8 @@ void MountServer::State::run_restore(const TreeId& id, const std::stop_token& st
       attempt_time = clock.get_time() + delay;
       delay = std::min(2 * delay, kMaxRestoreDelay);
       entry = trees.find_tree(id);
-      if (entry != nullptr && entry->state == TreeState::restoring && is_refusal(status)) {
+      if (entry != nullptr && entry->state == TreeState::restoring && !status &&
+          image::is_refusal(status.error())) {
         for (const LayerEntry& layer : entry->record.layers)
           file_system.layers.fail_waiting_reads(layer.number);
       }

@@ -86,14 +86,6 @@ Status RecordTable::write_records(std::span<const Record> saved,
   return {};
 }
 
-void RecordTable::checkpoint_if_idle() {
-  const std::int64_t change_count = database_->get_change_count();
-  if (std::exchange(observed_change_count_, change_count) == change_count &&
-      checkpointed_change_count_ != change_count && database_->purge_deleted_rows()) {
-    checkpointed_change_count_ = change_count;
-  }
-}
-
 Status RecordTable::create_marker() const {
   const std::filesystem::path path = directory_ / kRecordMarkerName;
   if (::mknod(path.c_str(), S_IFREG | 0600, 0) != 0)

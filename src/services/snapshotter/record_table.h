@@ -32,9 +32,8 @@ class RecordTable {
                                      std::span<const Record> deleted = {}) const;
   // Makes the writes so far survive a power loss.
   [[nodiscard]] Status sync_records() const { return database_->sync_commits(); }
-  // Moves the log's commits to the database file, unless there were none, or one since the previous
-  // call. SQLite would take damage in the log for its end, and report nothing. One thread calls it.
-  void checkpoint_if_idle();
+  // The next call repeats a failed checkpoint.
+  void checkpoint_if_idle() { std::ignore = database_->checkpoint_if_idle(); }
 
  private:
   RecordTable(std::filesystem::path directory, std::unique_ptr<Database> database)
@@ -44,9 +43,6 @@ class RecordTable {
 
   std::filesystem::path directory_;
   std::unique_ptr<Database> database_;
-  // Values of Database::get_change_count.
-  std::int64_t observed_change_count_ = 0;
-  std::int64_t checkpointed_change_count_ = -1;
 };
 
 }  // namespace rackpool::snapshotter

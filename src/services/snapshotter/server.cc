@@ -107,10 +107,10 @@ class Server::State {
         open_backend_(std::move(open_backend)) {
     const bool has_state = ::access(state_directory_.c_str(), F_OK) == 0;
     // The first connection repeats a failed start, and logs the cause.
-    if (has_state || (!options_.starts_lazily && !has_low_thread_limit()))
-      std::ignore = catch_exceptions([this] { return start_grpc(); });
+    const bool has_grpc = (has_state || (!options_.starts_lazily && !has_low_thread_limit())) &&
+                          catch_exceptions([this] { return start_grpc_with_timeout(); });
     thread_ = std::jthread(std::bind_front(&State::accept_connections, this));
-    if (has_state) std::ignore = open_services();
+    if (has_state && has_grpc) std::ignore = open_services();
   }
 
   [[nodiscard]] const Counters& get_counters() const { return counters_; }

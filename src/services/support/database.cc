@@ -121,6 +121,8 @@ void Database::preallocate_log() const {
 }
 
 Status Database::check_result(int result_code) const {
+  // sqlite3_system_errno is not set by a failed commit.
+  const int error_number = result_code == SQLITE_FULL ? ENOSPC : errno;
   if (result_code == SQLITE_OK || result_code == SQLITE_DONE) return {};
   std::string message =
       concatenate("the database ", path_.native(), " failed: ", sqlite3_errmsg(connection_));
@@ -128,8 +130,7 @@ Status Database::check_result(int result_code) const {
   if (result_code == SQLITE_CORRUPT || result_code == SQLITE_NOTADB) code = ErrorCode::corrupt;
   if (result_code == SQLITE_CONSTRAINT) code = ErrorCode::conflict;
   if (result_code == SQLITE_FULL || result_code == SQLITE_IOERR || result_code == SQLITE_CANTOPEN) {
-    const int number = result_code == SQLITE_FULL ? ENOSPC : sqlite3_system_errno(connection_);
-    if (number != 0) message += ": " + std::generic_category().message(number);
+    message += ": " + std::generic_category().message(error_number);
   }
   return make_error(code, std::move(message));
 }
@@ -193,6 +194,13 @@ Status Database::purge_deleted_rows() {
   return checkpoint_log();
 }
 
+Status Database::checkpoint_if_idle() {
+  const std::lock_guard sync_lock(sync_mutex_);
+  const std::int64_t change_count = get_change_count();
+  const bool is_idle = std::exchange(observed_change_count_, change_count) == change_count;
+  return is_idle && checkpointed_change_count_ != change_count ? checkpoint_log() : Status{};
+}
+
 Status Database::sync_log() {
   const std::int64_t change_count = get_change_count();
   if (change_count == synced_change_count_) return {};
@@ -234,6 +242,7 @@ Status Database::checkpoint_log() {
   RACKPOOL_TRY(check_result(sqlite3_wal_checkpoint_v2(
       connection_, nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr)));
   log_bytes_ = 0;
+  checkpointed_change_count_ = get_change_count();
   preallocate_log();
   // The first commit to an empty log synchronises the log's header. This one spares the next caller
   // that wait, and the next commit repeats it after a failure.

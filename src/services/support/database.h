@@ -66,8 +66,10 @@ class Database {
   // Does the same, and erases the bytes of deleted and replaced rows from the files. Call it after
   // deleting credentials. Other threads' statements wait for its three synchronisations.
   [[nodiscard]] Status purge_deleted_rows();
-  // Returns how many rows have been inserted, updated or deleted since `open`.
-  [[nodiscard]] std::int64_t get_change_count();
+  // Calls `purge_deleted_rows` if rows have changed, but none since the previous call. SQLite would
+  // take damage in the log for its end, and report nothing. The first call that finds no change
+  // also erases the rows that a crashed process has deleted.
+  [[nodiscard]] Status checkpoint_if_idle();
 
  private:
   explicit Database(std::filesystem::path path) : path_(std::move(path)) {}
@@ -77,6 +79,8 @@ class Database {
   [[nodiscard]] Status run_script(const std::string& sql);
   [[nodiscard]] Status check_result(int result_code) const;
   void preallocate_log() const;
+  // Returns how many rows have been inserted, updated or deleted since `open`.
+  [[nodiscard]] std::int64_t get_change_count();
   // These three require `sync_mutex_`.
   [[nodiscard]] Status sync_log();
   [[nodiscard]] Status copy_unsynced_log();
@@ -86,10 +90,13 @@ class Database {
   // SQLite's write-ahead log.
   FileDescriptor log_file_;
 
-  // Guards the two members below. It precedes `mutex_` in lock order.
+  // Guards the four members below. It precedes `mutex_` in lock order.
   std::mutex sync_mutex_;
   // The value of `get_change_count` before the latest successful `sync_log`.
   std::int64_t synced_change_count_ = -1;
+  // The same at the previous `checkpoint_if_idle`, and at the latest checkpoint.
+  std::int64_t observed_change_count_ = 0;
+  std::int64_t checkpointed_change_count_ = -1;
   // The log's bytes, from a failed fsync until a successful one. The kernel takes the lost pages
   // for clean: it may evict them, and the next fsync would succeed without writing them.
   std::string unsynced_log_;

@@ -423,6 +423,7 @@ Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool kee
   withdraw_entry(rack, kCredentialsName);
   ::unlink(rack.get_supervisor().get_lock_file().c_str());
   ::unlink(rack.get_supervisor().get_log_file().c_str());
+  ::unlink(rack.get_reserve_file().c_str());
   remove_temporary_files(rack.get_nodes_directory());
   ::rename(rack.get_marker_file().c_str(), rack.get_stopped_marker_file().c_str());
   if (!keeps_pool && !has_kept_snapshots(rack)) remove_empty_directories(rack);

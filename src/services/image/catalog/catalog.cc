@@ -321,17 +321,6 @@ Status Catalog::purge_credentials() {
   return status;
 }
 
-Status Catalog::checkpoint_if_idle() {
-  const std::int64_t change_count = database_->get_change_count();
-  if (std::exchange(observed_change_count_, change_count) != change_count ||
-      checkpointed_change_count_ == change_count) {
-    return {};
-  }
-  RACKPOOL_TRY(database_->purge_deleted_rows());
-  checkpointed_change_count_ = change_count;
-  return {};
-}
-
 void Catalog::set_record(const RecordKey& key, const RecordPointer& record) {
   const std::lock_guard lock(mutex_);
   if (const RecordPointer previous = std::exchange(records_[key], record)) {

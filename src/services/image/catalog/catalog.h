@@ -73,10 +73,7 @@ class Catalog {
   [[nodiscard]] Status sync_records() { return database_->sync_commits(); }
   // Erases from the disk the credentials that no record has any longer, if there are any.
   [[nodiscard]] Status purge_credentials();
-  // Moves the log's commits to the database file, if there are any and none is newer than the
-  // previous call. SQLite would take damage in the log for its end, and report nothing. One thread
-  // calls it at a time.
-  [[nodiscard]] Status checkpoint_if_idle();
+  [[nodiscard]] Status checkpoint_if_idle() { return database_->checkpoint_if_idle(); }
 
  private:
   // The columns that identify a row of `images`: tenant, reference and manifest digest.
@@ -118,10 +115,6 @@ class Catalog {
   // Makes `purge_credentials` wait for a call that has reset the flag below.
   std::mutex purge_mutex_;
   std::atomic<bool> has_deleted_credentials_{false};
-  // Database::get_change_count at the previous `checkpoint_if_idle`, and at its latest checkpoint.
-  // The first checkpoint also erases the credentials that a crashed process has deleted.
-  std::int64_t observed_change_count_ = 0;
-  std::int64_t checkpointed_change_count_ = -1;
 
   // Orders the writers, which wait for the disk. It precedes `mutex_` in lock order.
   std::mutex write_mutex_;

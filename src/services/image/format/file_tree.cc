@@ -1,6 +1,7 @@
 #include "services/image/format/file_tree.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "core/base/errors.h"
 #include "services/image/format/erofs_format.h"
@@ -33,34 +34,27 @@ Digest compute_layer_identity(std::span<const Digest> diff_ids, Bytes metadata,
   return hasher.finish();
 }
 
-Result<LayerTree> LayerTree::parse(Bytes table) {
-  RACKPOOL_ASSIGN(sections, TableSections::parse(table));
+Result<LayerTree> LayerTree::open(const TablePointer& table) {
   LayerTree tree;
-  sections.get_records(TreeSection::metadata, tree.metadata_);
-  sections.get_records(TreeSection::files, tree.files_);
-  sections.get_records(TreeSection::directories, tree.directories_);
-  sections.get_records(TreeSection::pages, tree.pages_);
-  std::span<const TreeSummary> summary;
-  sections.get_records(TreeSection::summary, summary);
-  std::span<const Digest> origin;
-  sections.get_records(TreeSection::origin, origin);
-  if (summary.size() != 1 || tree.metadata_.size() < kBlockBytes) {
-    return make_error(ErrorCode::corrupt, "a tree table lacks its summary or its metadata");
-  }
-  const auto files = tree.files_;
-  tree.descriptor_ = {
-      .identity = summary.front().identity,
-      .origin = origin.empty() ? Digest() : origin.front(),
-      .file_count = files.size(),
-      .image_bytes = files.empty() ? tree.metadata_.size()
-                                   : (files.back().first_block + count_blocks(files.back().size)) *
-                                         kBlockBytes};
-  return tree;
-}
-
-Result<LayerTree> LayerTree::open(const MappedTable& table) {
-  RACKPOOL_ASSIGN(tree, parse(table.get_bytes()));
   tree.table_ = table;
+  const TableSections& sections = table->get_sections();
+  if (sections.count_records<TreeSummary>(TreeSection::summary) != 1 ||
+      sections.count_records<Digest>(TreeSection::origin) != 1 ||
+      tree.get_metadata_bytes() < kBlockBytes) {
+    return make_error(ErrorCode::corrupt,
+                      "a tree table lacks its summary, its origin or its metadata");
+  }
+  RACKPOOL_ASSIGN(summary, table->read_record<TreeSummary>(TreeSection::summary, 0));
+  RACKPOOL_ASSIGN(origin, table->read_record<Digest>(TreeSection::origin, 0));
+  tree.descriptor_ = {.identity = summary.identity,
+                      .origin = origin,
+                      .file_count = sections.count_records<FileRecord>(TreeSection::files),
+                      .image_bytes = tree.get_metadata_bytes()};
+  if (tree.descriptor_.file_count != 0) {
+    RACKPOOL_ASSIGN(last_file, tree.read_file(tree.descriptor_.file_count - 1));
+    tree.descriptor_.image_bytes =
+        (last_file.first_block + count_blocks(last_file.size)) * kBlockBytes;
+  }
   return tree;
 }
 
@@ -68,27 +62,73 @@ bool LayerTree::has_origin(std::span<const Digest> diff_ids) const {
   return descriptor_.origin == registry::compute_digest(std::as_bytes(diff_ids));
 }
 
-Bytes LayerTree::get_metadata() const {
+std::uint64_t LayerTree::get_metadata_bytes() const {
   RACKPOOL_ASSERT(has_table());
-  return metadata_;
+  return table_->get_sections().get_range(TreeSection::metadata).size;
 }
 
-const FileRecord* LayerTree::find_file(std::uint64_t block) const {
-  const auto next = std::ranges::upper_bound(files_, block, {}, &FileRecord::first_block);
-  if (next == files_.begin()) return nullptr;
-  const FileRecord& file = *std::prev(next);
-  return block - file.first_block < count_blocks(file.size) ? &file : nullptr;
+// The metadata is the table's first section.
+Status LayerTree::read_metadata(std::uint64_t offset, MutableBytes output) const {
+  RACKPOOL_ASSERT(is_range_inside(offset, output.size(), get_metadata_bytes()));
+  return table_->read_bytes(offset, output);
+}
+
+Result<TableBytes> LayerTree::read_metadata() const {
+  const TableRange range{0, get_metadata_bytes()};
+  return table_->read_range(range);
+}
+
+Result<std::vector<FileRecord>> LayerTree::read_files() const {
+  if (!has_table()) return std::vector<FileRecord>();
+  return table_->read_section<FileRecord>(TreeSection::files);
+}
+
+Result<FileRecord> LayerTree::read_file(std::uint64_t file_index) const {
+  RACKPOOL_ASSERT(has_table() && file_index < descriptor_.file_count);
+  return table_->read_record<FileRecord>(TreeSection::files, file_index);
+}
+
+Result<std::uint64_t> LayerTree::count_files_up_to(std::uint64_t block) const {
+  std::uint64_t begin_index = 0;
+  for (std::uint64_t end_index = has_table() ? descriptor_.file_count : 0;
+       begin_index < end_index;) {
+    const std::uint64_t middle_index = std::midpoint(begin_index, end_index);
+    RACKPOOL_ASSIGN(file, read_file(middle_index));
+    if (file.first_block <= block) {
+      begin_index = middle_index + 1;
+    } else {
+      end_index = middle_index;
+    }
+  }
+  return begin_index;
+}
+
+Result<std::optional<FileRecord>> LayerTree::read_file_at(std::uint64_t block) const {
+  RACKPOOL_ASSIGN(file_count, count_files_up_to(block));
+  if (file_count == 0) return std::nullopt;
+  RACKPOOL_ASSIGN(file, read_file(file_count - 1));
+  if (block - file.first_block >= count_blocks(file.size)) return std::nullopt;
+  return file;
 }
 
 std::string LayerTree::get_path(const FileRecord& file) const {
+  if (!has_table()) return {};
+  const std::uint64_t directory_count =
+      table_->get_sections().count_records<NameRecord>(TreeSection::directories);
   std::string path;
-  for (NameRecord name = file.name; name.size != 0; name = directories_[name.directory_index]) {
-    if (!is_range_inside(name.offset, name.size, metadata_.size()) ||
-        name.directory_index >= directories_.size() || path.size() > kMaxPathBytes) {
+  for (NameRecord name = file.name; name.size != 0;) {
+    if (!is_range_inside(name.offset, name.size, get_metadata_bytes()) ||
+        name.directory_index >= directory_count || path.size() > kMaxPathBytes) {
       return {};
     }
-    path.insert(0, reinterpret_cast<const char*>(&metadata_[name.offset]), name.size)
-        .insert(0, "/");
+    path.insert(0, name.size + 1, '/');
+    const auto parent =
+        table_->read_record<NameRecord>(TreeSection::directories, name.directory_index);
+    if (!parent || !read_metadata(name.offset,
+                                  std::as_writable_bytes(std::span(path)).subspan(1, name.size))) {
+      return {};
+    }
+    name = *parent;
   }
   return path;
 }
@@ -102,10 +142,14 @@ std::vector<std::uint32_t> FileTree::list_mounted_layers() const {
   return indexes;
 }
 
-const PageRecord* FileTree::find_page(std::uint32_t layer_index, std::uint64_t page_index) const {
-  if (layer_index >= layers.size()) return nullptr;
-  const auto pages = layers[layer_index].get_pages();
-  return page_index < pages.size() ? &pages[page_index] : nullptr;
+Result<PageRecord> FileTree::read_page(std::uint32_t layer_index, std::uint64_t page_index) const {
+  if (layer_index < layers.size() && layers[layer_index].has_table()) {
+    TableReader& table = *layers[layer_index].get_table();
+    if (page_index < table.get_sections().count_records<PageRecord>(TreeSection::pages))
+      return table.read_record<PageRecord>(TreeSection::pages, page_index);
+  }
+  return make_error(ErrorCode::corrupt, concatenate("a tree table refers to the missing page ",
+                                                    page_index, " of layer ", layer_index));
 }
 
 Status FileTree::plan_read(ImageRange range, std::vector<PageSlice>& slices) const {
@@ -119,31 +163,29 @@ Status FileTree::plan_read(ImageRange range, std::vector<PageSlice>& slices) con
   };
   const LayerTree& layer = layers.at(range.layer_index);
   if (!layer.has_table()) return make_error(ErrorCode::not_found, "the tree table is not loaded");
-  if (offset < layer.get_metadata().size()) {
-    const Bytes source = layer.get_metadata().subspan(offset);
-    const MutableBytes part = take_output(source.size());
-    std::copy_n(source.data(), part.size(), part.data());
-  }
+  if (const std::uint64_t start = offset; start < layer.get_metadata_bytes())
+    RACKPOOL_TRY(layer.read_metadata(start, take_output(layer.get_metadata_bytes() - start)));
+  std::optional<FileRecord> file;
   while (!output.empty()) {
-    const FileRecord* const file = layer.find_file(offset / kBlockBytes);
+    if (!file || offset / kBlockBytes - file->first_block >= count_blocks(file->size)) {
+      RACKPOOL_ASSIGN(next_file, layer.read_file_at(offset / kBlockBytes));
+      file = next_file;
+    }
     const std::uint64_t file_offset =
-        file == nullptr ? 0 : offset - std::uint64_t{file->first_block} * kBlockBytes;
-    if (file == nullptr || file_offset >= file->size) {
+        file ? offset - std::uint64_t{file->first_block} * kBlockBytes : 0;
+    if (!file || file_offset >= file->size) {
       const MutableBytes padding = take_output(kBlockBytes - offset % kBlockBytes);
       std::fill_n(padding.data(), padding.size(), std::byte{0});
       continue;
     }
     const std::uint64_t position = file->page_offset + file_offset;
     const std::uint64_t page_index = file->first_page + position / kPageBytes;
-    if (find_page(file->layer_index, page_index) == nullptr) {
-      return make_error(ErrorCode::corrupt,
-                        concatenate("a tree table refers to the missing page ", page_index,
-                                    " of layer ", file->layer_index));
-    }
+    RACKPOOL_ASSIGN(page, read_page(file->layer_index, page_index));
     const std::uint32_t page_offset = position % kPageBytes;
     slices.push_back(
         {file->layer_index, static_cast<std::uint32_t>(page_index), page_offset,
-         take_output(std::min<std::uint64_t>(kPageBytes - page_offset, file->size - file_offset))});
+         take_output(std::min<std::uint64_t>(kPageBytes - page_offset, file->size - file_offset)),
+         page});
   }
   return {};
 }

@@ -43,14 +43,14 @@ Result<LayerTable> LayerTable::parse(Bytes table) {
   RACKPOOL_ASSIGN(sections, TableSections::parse(table));
   LayerTable result;
   std::span<const LayerSummary> summaries;
-  sections.get_records(LayerSection::windows, result.windows);
-  sections.get_records(LayerSection::checkpoints, result.checkpoints);
-  sections.get_records(LayerSection::summary, summaries);
-  sections.get_records(LayerSection::entries, result.entries);
-  sections.get_records(LayerSection::xattrs, result.shared.xattrs);
-  sections.get_records(LayerSection::strings, result.shared.strings);
-  sections.get_records(LayerSection::pages, result.shared.pages);
-  sections.get_records(LayerSection::extents, result.extents);
+  sections.get_records(table, LayerSection::windows, result.windows);
+  sections.get_records(table, LayerSection::checkpoints, result.checkpoints);
+  sections.get_records(table, LayerSection::summary, summaries);
+  sections.get_records(table, LayerSection::entries, result.entries);
+  sections.get_records(table, LayerSection::xattrs, result.shared.xattrs);
+  sections.get_records(table, LayerSection::strings, result.shared.strings);
+  sections.get_records(table, LayerSection::pages, result.shared.pages);
+  sections.get_records(table, LayerSection::extents, result.extents);
   if (summaries.size() == 1) result.summary = summaries[0];
 
   const auto is_entry_valid = [&](const EntryRecord& entry) {

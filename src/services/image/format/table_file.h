@@ -1,7 +1,6 @@
-// Writing and mapping tables. table_format.h defines their layout.
+// Writing tables, and finding their sections. table_format.h defines their layout.
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <span>
@@ -42,67 +41,36 @@ class TableWriter {
   std::uint64_t size_ = 0;
 };
 
-// The sections of a table whose bytes are aligned to 8.
+struct TableRange {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+
+// Where the sections of a table are.
 class TableSections {
  public:
-  // Fails with `corrupt` unless the sections of the footer exactly fill `table`.
+  // Both fail with `corrupt` unless the sections of the footer exactly fill the table.
+  [[nodiscard]] static Result<TableSections> parse(const TableFooter& footer,
+                                                   std::uint64_t table_bytes);
   [[nodiscard]] static Result<TableSections> parse(Bytes table);
 
-  // Sets `records` to the whole records of `section`.
+  template <typename Section>
+  [[nodiscard]] TableRange get_range(Section section) const {
+    return ranges_[static_cast<std::size_t>(section)];
+  }
+  template <typename Record, typename Section>
+  [[nodiscard]] std::uint64_t count_records(Section section) const {
+    return get_range(section).size / sizeof(Record);
+  }
+  // Sets `records` to the whole records of `section` in `table`, whose bytes are aligned to 8.
   template <typename Section, typename Record>
-  void get_records(Section section, std::span<const Record>& records) const {
-    const Bytes bytes = sections_[static_cast<std::size_t>(section)];
-    records = {reinterpret_cast<const Record*>(bytes.data()), bytes.size() / sizeof(Record)};
+  void get_records(Bytes table, Section section, std::span<const Record>& records) const {
+    records = {reinterpret_cast<const Record*>(table.subspan(get_range(section).offset).data()),
+               count_records<Record>(section)};
   }
 
  private:
-  std::array<Bytes, 8> sections_;
-};
-
-// A read-only mapping of a table file. The kernel may drop a page of a file and read it again, even
-// after its write-back has failed. So the mapping of a file on a disk holds private copies of its
-// pages, which are freed only after the same bytes have been read back from the disk.
-class TableMapping {
- public:
-  // Returns null if the file cannot be mapped. It waits for the disk only if the private copies of
-  // this process would exceed their limit.
-  [[nodiscard]] static std::shared_ptr<TableMapping> create(int descriptor, std::size_t size);
-  // Of the whole process.
-  [[nodiscard]] static std::size_t get_private_copy_bytes();
-  TableMapping() = default;
-  TableMapping(const TableMapping&) = delete;
-  TableMapping& operator=(const TableMapping&) = delete;
-  ~TableMapping();
-
-  [[nodiscard]] Bytes get_bytes() const { return bytes_; }
-  [[nodiscard]] bool has_private_copy() const { return has_private_copy_; }
-  // Waits for the disk, and frees the private copy if `path` is the mapped file and the disk holds
-  // its bytes. Fails with `corrupt` if a retry cannot succeed. Other threads may read meanwhile.
-  [[nodiscard]] Status release_private_copy(const std::filesystem::path& path);
-
- private:
-  [[nodiscard]] Status compare_with_disk(const std::filesystem::path& path) const;
-
-  MutableBytes bytes_;
-  // The device and the inode number.
-  std::pair<std::uint64_t, std::uint64_t> file_id_;
-  std::atomic<bool> has_private_copy_{false};
-};
-
-// The bytes of a table file whose checksum is correct: a read-only mapping, or a copy on the heap.
-class MappedTable {
- public:
-  [[nodiscard]] static Result<MappedTable> map(int descriptor);
-
-  [[nodiscard]] Bytes get_bytes() const { return {data_.get(), size_}; }
-  [[nodiscard]] std::uint64_t get_checksum() const;
-  // Returns null for a copy on the heap.
-  [[nodiscard]] const std::shared_ptr<TableMapping>& get_mapping() const { return mapping_; }
-
- private:
-  std::shared_ptr<TableMapping> mapping_;
-  std::shared_ptr<const std::byte[]> data_;
-  std::size_t size_ = 0;
+  std::array<TableRange, 8> ranges_;
 };
 
 // Whether `count` records from index `first` lie in an array of `size` records.

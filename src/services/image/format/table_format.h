@@ -3,7 +3,7 @@
 // depends on the layers below it.
 //
 // A table is a sequence of arrays of fixed-size little-endian records, followed by a TableFooter.
-// Records refer to each other by index, so a table is used where it lies, without parsing.
+// Records refer to each other by index, so any record can be read without parsing the others.
 #pragma once
 
 #include <array>
@@ -46,7 +46,7 @@ enum class TreeSection {
   directories,  // NameRecord, each after that of its parent
   pages,        // PageRecord, as in the layer table
   summary,      // One TreeSummary
-  origin,  // One Digest, of the diffIDs in the layer tables up to this one. Absent before 0.2.0
+  origin,       // One Digest, of the diffIDs in the layer tables up to this one
 };
 
 // Sections follow each other in the order of their enumeration, each padded to 8 bytes.

@@ -5,6 +5,7 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/units.h"
+#include "services/image/pull/start_queue.h"
 #include "services/image/pull/tree_provider.h"
 #include "services/image/unpack/layer_loader.h"
 
@@ -21,10 +22,6 @@ constexpr unsigned kRemotePoolWorkerCount = 48;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
 // How long a load from another repository may make no progress before a waiter uses its own.
 constexpr Duration kSourceStallTimeout = 3s;
-// A pull waits this long for its first permit while no round trip is under kCongestedRoundTrip.
-constexpr Duration kQueueTimeout = 10s;
-// TcpLink's highest baseline of 10 ms plus the queueing delay of 15 ms that saturates its Pacer.
-constexpr Duration kCongestedRoundTrip = 25ms;
 // A load for a start protects one page in this many, and renews that at every kRenewalPeriod-th
 // progress report.
 constexpr unsigned kSamplePeriod = 4;
@@ -56,16 +53,27 @@ std::vector<std::string> list_table_names(std::span<const ImageLayer> layers) {
   return names;
 }
 
+Result<OpenLayer> OpenLayer::read(const TablePointer& file) {
+  RACKPOOL_ASSIGN(bytes, file->read_table());
+  RACKPOOL_ASSIGN(table, LayerTable::parse(bytes.get_bytes()));
+  return OpenLayer{file, bytes, table};
+}
+
 Result<std::optional<OpenLayer>> find_layer_table(Context& context, const ImageLayer& layer,
                                                   bool may_use_memory) {
   const std::string name = make_layer_table_name(layer);
-  auto found = context.tables.find_table(name);
-  if (!found && may_use_memory) found = context.tables.read_table(name);
-  RACKPOOL_ASSIGN(file, std::move(found));
-  if (!file) return std::nullopt;
-  RACKPOOL_ASSIGN(table, LayerTable::parse(file->get_bytes()));
-  RACKPOOL_TRY(verify_layer(layer, table));
-  return OpenLayer{*file, table};
+  for (bool has_retried = false;;) {
+    auto found = context.tables.find_table(name);
+    if (!found && may_use_memory) found = context.tables.read_table(name);
+    RACKPOOL_ASSIGN(file, std::move(found));
+    if (!file) return std::nullopt;
+    Result<OpenLayer> opened = OpenLayer::read(file);
+    // The store then replaces the file with a copy from the pool.
+    if (!opened && file->is_damaged() && !std::exchange(has_retried, true)) continue;
+    RACKPOOL_TRY(opened);
+    RACKPOOL_TRY(verify_layer(layer, opened->table));
+    return std::move(*opened);
+  }
 }
 
 LayerProvider::LayerProvider(Context& context, const ImageRecord& record,
@@ -294,23 +302,14 @@ Status LayerProvider::run_load(const ImageLayer& layer,
 
 Status LayerProvider::check_queue_timeout(std::optional<TimePoint>& congestion_start_time) {
   if (!has_queue_timeout_) return {};
-  bool is_congested = false;
-  std::ignore = context_.pool.run_once([&](Session& session) {
-    is_congested = page_cache::is_link_congested(session, kCongestedRoundTrip);
-    return Status{};
-  });
-  if (!is_congested) {
+  if (!is_link_congested(context_.pool)) {
     congestion_start_time.reset();
     return {};
   }
   const TimePoint now = std::chrono::steady_clock::now();
   if (!congestion_start_time) congestion_start_time = now;
   if (now - *congestion_start_time < kQueueTimeout || !has_queue_timeout_) return {};
-  return make_error(
-      ErrorCode::unavailable,
-      concatenate("the node is overloaded: the pull queued behind other loads for ",
-                  format_duration(kQueueTimeout), " while round trips to the pool took over ",
-                  format_duration(kCongestedRoundTrip), "; retry later"));
+  return make_overload_error();
 }
 
 Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,
@@ -394,8 +393,8 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
   });
   if (!file) RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));
   RACKPOOL_TRY(file);
-  RACKPOOL_ASSIGN(table, LayerTable::parse(file->get_bytes()));
-  RACKPOOL_ASSIGN(verified_layer, verify_layer(layer, table));
+  RACKPOOL_ASSIGN(opened, OpenLayer::read(*file));
+  RACKPOOL_ASSIGN(verified_layer, verify_layer(layer, opened.table));
   proofs_.set_origin(verified_layer,
                      !layer.blob.has_other_location() &&
                          !context_.client.has_used_redirect_credentials(
@@ -405,7 +404,7 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
   ++context_.layer_load_count;
   job.verified_layer = verified_layer;
   job.state = LayerState::loaded;
-  return OpenLayer{*file, table};
+  return std::move(opened);
 }
 
 Status LayerProvider::stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,

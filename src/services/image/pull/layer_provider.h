@@ -7,9 +7,13 @@
 
 namespace rackpool::image {
 
-// A layer table and the mapping that it points into.
+// A layer table, and a copy of all its bytes in memory.
 struct OpenLayer {
-  MappedTable file;
+  [[nodiscard]] static Result<OpenLayer> read(const TablePointer& file);
+
+  TablePointer file;
+  TableBytes bytes;
+  // Points into `bytes`.
   LayerTable table;
 };
 

@@ -75,6 +75,8 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
   const CombinedStopSource stop_source(context_.stop_source.get_token(), request.stop_token);
   const std::stop_token stop_token = stop_source.get_token();
   const std::uint64_t credentials_sequence = context_.catalog.allocate_sequence();
+  const auto start_ticket = request.is_for_start ? start_queue_.admit_start(stop_token) : nullptr;
+  RACKPOOL_TRY(start_ticket);
   auto resolved = resolve_image(request, stop_token);
   RACKPOOL_TRY(check_not_stopped(stop_token));
   RACKPOOL_TRY(resolved);

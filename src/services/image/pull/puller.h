@@ -3,6 +3,7 @@
 
 #include "services/image/pull/layer_provider.h"
 #include "services/image/pull/shared_calls.h"
+#include "services/image/pull/start_queue.h"
 #include "services/image/pull/tree_provider.h"
 
 namespace rackpool::image {
@@ -34,6 +35,8 @@ class Puller {
                                                       PullReport& report);
 
   Context& context_;
+  StartQueue start_queue_{*context_.options.clock,
+                          [this] { return is_link_congested(context_.pool); }};
   std::atomic<std::uint64_t> resolve_count_{0};
   SharedCalls<registry::ResolvedImage> resolve_calls_;
   SharedCalls<ProvidedLayers> layer_calls_;

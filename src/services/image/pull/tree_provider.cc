@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 
-#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "core/base/waiting.h"
@@ -21,7 +20,10 @@ struct TreeOpener {
   // Returns whether every table has been found.
   Result<bool> find_tables() {
     RACKPOOL_TRY(run_for_missing_tables([&](std::size_t index, const std::string& name) {
-      return context.tables.find_table(name).map([&](const auto& table) { tables[index] = table; });
+      return context.tables.find_table(name).map([&](const TablePointer& table) {
+        // Any other table is built again.
+        if (table && LayerTree::open(table)) tables[index] = table;
+      });
     }));
     return list_missing_indexes().empty();
   }
@@ -32,17 +34,26 @@ struct TreeOpener {
     std::vector<OpenLayer> opened_layers;
     std::uint64_t table_bytes = 0;
     for (const ImageLayer& layer : layers.first(missing_indexes.back() + 1)) {
-      RACKPOOL_ASSIGN(opened, open_pulled_layer(context, record, layer, stop_token));
+      RACKPOOL_ASSIGN(opened, open_layer(layer));
       // Opening copies a table to the disk, so this cannot wait for the builder's check.
       RACKPOOL_TRY(check_table_bytes(table_bytes += opened.table.get_content_bytes(), limits));
       opened_layers.push_back(opened);
     }
     RACKPOOL_TRY(write_tables(opened_layers));
     for (const std::size_t index : missing_indexes) {
-      RACKPOOL_TRY(context.tables.publish_table(make_tree_table_name(layers[index]),
-                                                get_checked(tables[index])));
+      RACKPOOL_TRY(
+          context.tables.publish_table(make_tree_table_name(layers[index]), tables[index]));
     }
     return {};
+  }
+
+  Result<OpenLayer> open_layer(const ImageLayer& layer) {
+    Result<OpenLayer> opened = open_pulled_layer(context, record, layer, stop_token);
+    // An unreachable pool may still have the table, so the registry's answer is not final.
+    if (!opened && is_refusal(opened.error()) && !context.pool.run_once(&Session::check_attached))
+      return make_error(ErrorCode::unavailable,
+                        "the pool is unreachable, and " + opened.error().describe());
+    return opened;
   }
 
   // A merge that the memory budget refuses frees its tree, waits, and starts again with twice the
@@ -83,7 +94,7 @@ struct TreeOpener {
       RACKPOOL_TRY(check_not_stopped(stop_token));
       return context.tables
           .create_table(name, std::bind_front(&TreeBuilder::write_table, &builder, index))
-          .map([&](const MappedTable& table) { tables[index] = table; });
+          .map([&](const TablePointer& table) { tables[index] = table; });
     };
     RACKPOOL_TRY(run_for_missing_tables([&](std::size_t index, const std::string& name) {
       return TreeBuilder::is_merged_layer(index) ? Status{} : write_table(index, name);
@@ -115,7 +126,7 @@ struct TreeOpener {
   const ImageRecord& record;
   std::span<const ImageLayer> layers;
   const std::stop_token& stop_token;
-  std::vector<std::optional<MappedTable>> tables{layers.size()};
+  std::vector<TablePointer> tables{layers.size()};
   const ImageLimits limits =
       context.options.limits.scale_to_image(record.sum_distinct_blob_bytes());
 };
@@ -168,7 +179,7 @@ Result<FileTree> open_tree(Context& context, const ImageRecord& record,
   }
   FileTree tree;
   for (const auto& table : opener.tables) {
-    RACKPOOL_ASSIGN(layer, LayerTree::open(get_checked(table)));
+    RACKPOOL_ASSIGN(layer, LayerTree::open(table));
     tree.layers.push_back(std::move(layer));
   }
   return tree;
@@ -179,9 +190,9 @@ Result<FileTree> open_tree_descriptors(Context& context, const ImageRecord& reco
                                        const std::stop_token& stop_token) {
   const std::string name = make_descriptor_table_name(layers.back());
   RACKPOOL_ASSIGN(table, context.tables.find_table(name));
-  if (const auto sections = TableSections::parse(table.value_or(MappedTable()).get_bytes())) {
-    std::span<const TreeDescriptor> descriptors;
-    sections->get_records(0, descriptors);
+  if (table) {
+    const auto descriptors =
+        table->read_section<TreeDescriptor>(0).value_or(std::vector<TreeDescriptor>());
     FileTree tree{std::vector<LayerTree>(descriptors.begin(), descriptors.end())};
     if (has_origins(tree, layers)) {
       // The tables of a chain that FUSE has served are on disk, and its next read needs them.

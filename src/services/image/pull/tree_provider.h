@@ -21,4 +21,10 @@ namespace rackpool::image {
                                                      std::span<const ImageLayer> layers,
                                                      const std::stop_token& stop_token);
 
+// Whether an error of `open_tree` is no outage, so that reads gain nothing by waiting for a retry.
+[[nodiscard]] inline bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::access_denied || error.code == ErrorCode::not_found ||
+         error.code == ErrorCode::corrupt;
+}
+
 }  // namespace rackpool::image

@@ -327,7 +327,7 @@ Status Refetcher::load_table(const Candidate& candidate, Fetch& fetch) {
     auto charge = std::make_shared<MemoryBudget::Charge>(context_.refetch_memory_budget,
                                                          origin.record->tenant);
     if (!context_.tables.find_on_disk(make_layer_table_name(*origin.layer)))
-      RACKPOOL_TRY(charge->charge_memory(table.file.get_bytes().size()));
+      RACKPOOL_TRY(charge->charge_memory(table.bytes.size));
     std::ignore = add_fetcher(*origin.layer, table, std::move(charge));
     return {};
   };

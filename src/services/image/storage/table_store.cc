@@ -21,8 +21,6 @@ constexpr std::uint64_t kMaxTableBytes = std::uint64_t{16} << 30;
 constexpr std::size_t kCopyBufferBytes = page_cache::kMaxPageBatchSize * kPageBytes;
 // Cached tables leave a tenth of the file system free, or this much.
 constexpr std::uint64_t kMaxReservedBytes = 1 << 30;
-// A table that keeps its private copy is also safe from later failures of the disk.
-constexpr std::size_t kRetainedCopyBytes = 64 << 20;
 
 std::vector<fs::path> list_table_files(const fs::path& directory) {
   std::error_code error;
@@ -38,11 +36,22 @@ std::uint64_t get_file_size(const fs::path& path) {
   return error ? 0 : size;
 }
 
-Result<std::optional<MappedTable>> ignore_lost_copy(Result<MappedTable> table) {
-  if (has_error(table, ErrorCode::not_found) || has_error(table, ErrorCode::corrupt)) {
-    return std::nullopt;
-  }
+Result<TablePointer> ignore_lost_copy(Result<TablePointer> table) {
+  if (has_error(table, ErrorCode::not_found) || has_error(table, ErrorCode::corrupt))
+    return nullptr;
   return table;
+}
+
+// Calls `visit_page` with the offset and the bytes of each kPageBytes of `table`.
+Status visit_pages(TableReader& table,
+                   const std::function<Status(std::uint64_t, Bytes)>& visit_page) {
+  for (std::uint64_t offset = 0; offset < table.get_size(); offset += kPageBytes) {
+    RACKPOOL_ASSIGN(
+        page,
+        table.read_range({offset, std::min<std::uint64_t>(kPageBytes, table.get_size() - offset)}));
+    RACKPOOL_TRY(visit_page(offset, page.get_bytes()));
+  }
+  return {};
 }
 
 std::string make_body_name(const std::string& name, std::uint64_t checksum, std::uint64_t offset) {
@@ -75,13 +84,16 @@ std::shared_ptr<const void> TableStore::hold_tables(std::span<const std::string>
 Result<std::shared_ptr<const void>> TableStore::try_hold_tables(std::span<const std::string> names,
                                                                 const std::string& tenant) {
   const std::lock_guard lock(mutex_);
-  if (stored_bytes_ > tenant_share_bytes_) {
+  if (stored_bytes_ > budget_bytes_ / 2) {
     std::uint64_t added_bytes = 0;
+    std::set<std::string> added_names;
     for (const std::string& name : std::set(names.begin(), names.end())) {
       const auto hold = find_hold(name);
-      if (!hold || !hold->is_held_by(tenant)) added_bytes += get_file_size(directory_ / name);
+      if (hold && hold->is_held_by(tenant)) continue;
+      added_bytes += get_file_size(directory_ / name);
+      added_names.insert(name);
     }
-    if (added_bytes != 0) RACKPOOL_TRY(check_tenant_share(tenant, added_bytes));
+    if (added_bytes != 0) RACKPOOL_TRY(check_tenant_share(tenant, added_bytes, added_names));
   }
   return add_holds(names, tenant);
 }
@@ -101,26 +113,30 @@ std::shared_ptr<const void> TableStore::add_holds(std::span<const std::string> n
   return holds;
 }
 
-Status TableStore::check_tenant_share(const std::string& tenant, std::uint64_t added_bytes) const {
-  std::uint64_t held_bytes = added_bytes;
+Status TableStore::check_tenant_share(const std::string& tenant, std::uint64_t added_bytes,
+                                      const std::set<std::string>& added_names) const {
+  std::uint64_t own_bytes = added_bytes;
+  std::uint64_t other_bytes = 0;
   for (const auto& [name, pointer] : holds_) {
-    if (const auto hold = pointer.lock(); hold && hold->is_held_by(tenant))
-      held_bytes += get_file_size(directory_ / name);
+    // A table that the tenant is about to hold too is already in `added_bytes`.
+    if (const auto hold = pointer.lock(); hold && !added_names.contains(name))
+      (hold->is_held_by(tenant) ? own_bytes : other_bytes) += get_file_size(directory_ / name);
   }
-  if (held_bytes <= tenant_share_bytes_) return {};
+  const std::uint64_t share_bytes = (budget_bytes_ - std::min(other_bytes, budget_bytes_)) / 2;
+  if (own_bytes <= share_bytes) return {};
   return make_error(ErrorCode::full,
-                    concatenate("the tables of the tenant's open images need ", held_bytes,
+                    concatenate("the tables of the tenant's open images need ", own_bytes,
                                 " bytes, but its share of the budget for ", directory_, " is ",
-                                tenant_share_bytes_));
+                                share_bytes, " while other tenants use ", other_bytes));
 }
 
 Status TableStore::check_holder_shares(const std::string& name, std::uint64_t added_bytes) const {
   const auto hold = find_hold(name);
-  if (!hold || stored_bytes_ + added_bytes <= tenant_share_bytes_) return {};
+  if (!hold || stored_bytes_ + added_bytes <= budget_bytes_ / 2) return {};
   Status status;
   for (const auto& [tenant, tenant_hold] : hold->tenant_holds) {
     if (tenant_hold.expired()) continue;
-    status = check_tenant_share(tenant, added_bytes);
+    status = check_tenant_share(tenant, added_bytes, {name});
     if (status) break;
   }
   return status;
@@ -131,7 +147,28 @@ std::shared_ptr<TableStore::HeldTable> TableStore::find_hold(const std::string& 
   return entry == holds_.end() ? nullptr : entry->second.lock();
 }
 
-Result<MappedTable> TableStore::create_table(const std::string& name,
+TablePointer TableStore::keep_table(const std::string& name, const TablePointer& table) {
+  const std::shared_ptr<HeldTable> hold = find_hold(name);
+  if (!hold) return table;
+  if (!hold->table || !hold->table->repair_from(*table)) hold->table = table;
+  hold->is_discarded = false;
+  return hold->table;
+}
+
+bool TableStore::is_held_table_damaged(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const std::shared_ptr<HeldTable> hold = find_hold(name);
+  return hold && hold->table && hold->table->is_damaged();
+}
+
+Result<TablePointer> TableStore::create_table(const std::string& name,
+                                              const std::function<Status(int)>& write_table) {
+  // The table's readers wait, and the disk may still be failing.
+  return is_held_table_damaged(name) ? create_table_through_memory(name, write_table)
+                                     : create_file(name, write_table);
+}
+
+Result<TablePointer> TableStore::create_file(const std::string& name,
                                              const std::function<Status(int)>& write_table) {
   {
     const std::lock_guard lock(mutex_);
@@ -140,86 +177,92 @@ Result<MappedTable> TableStore::create_table(const std::string& name,
   // There is no fsync: a table that a power loss has truncated fails its checksum and is rebuilt.
   RACKPOOL_ASSIGN(file, FileReplacement::create(directory_ / name));
   RACKPOOL_TRY(catch_exceptions([&] { return write_table(file.get_descriptor()); }));
-  RACKPOOL_ASSIGN(table, map_table(name, file.get_descriptor()));
+  RACKPOOL_ASSIGN(table, open_table(name, file.get_descriptor()));
   const std::lock_guard lock(mutex_);
   delete_file(directory_ / name);
-  RACKPOOL_TRY(check_holder_shares(name, table.get_bytes().size()));
-  RACKPOOL_TRY(reserve_space(table.get_bytes().size()));
+  RACKPOOL_TRY(check_holder_shares(name, table->get_size()));
+  RACKPOOL_TRY(reserve_space(table->get_size()));
   RACKPOOL_TRY(file.commit(Durability::process_crash));
-  stored_bytes_ += table.get_bytes().size();
-  if (const auto hold = find_hold(name)) hold->table = table;
-  track_private_copy(name, table);
-  return table;
+  stored_bytes_ += table->get_size();
+  return keep_table(name, table);
 }
 
-Result<MappedTable> TableStore::create_table_through_memory(
+Result<TablePointer> TableStore::create_table_through_memory(
     const std::string& name, const std::function<Status(int)>& write_table) {
   const FileDescriptor file(::memfd_create("table", MFD_CLOEXEC));
   if (!file) return make_system_error("cannot create a memory file");
   RACKPOOL_TRY(catch_exceptions([&] { return write_table(file.get()); }));
-  RACKPOOL_ASSIGN(table, map_table(name, file.get()));
-  const auto copy_table = [&](int descriptor) {
-    return write_at_offset(descriptor, 0, table.get_bytes());
-  };
-  return create_table(name, copy_table).value_or(table);
+  RACKPOOL_ASSIGN(table, open_table(name, file.get()));
+  const bool is_repair = is_held_table_damaged(name);
+  const Result<TablePointer> stored_table = create_file(name, [&](int descriptor) {
+    return visit_pages(*table, std::bind_front(write_at_offset, descriptor));
+  });
+  if (!is_repair) return stored_table.value_or(table);
+  // A table that the disk has lost once is read from memory until it is closed.
+  const std::lock_guard lock(mutex_);
+  return keep_table(name, table);
 }
 
-Result<MappedTable> TableStore::map_table(const std::string& name, int descriptor) {
-  Result<MappedTable> table = MappedTable::map(descriptor);
-  if (has_error(table, ErrorCode::corrupt) && std::has_single_bit(++damaged_table_count_)) {
-    spdlog::warn("discarding damaged table {} ({} so far): {}", name, damaged_table_count_.load(),
-                 table.error().describe());
-  }
+void TableStore::report_damage(const std::string& name, std::string_view cause) {
+  if (const std::uint64_t count = ++damaged_table_count_; std::has_single_bit(count))
+    spdlog::warn("discarding damaged table {} ({} so far): {}", name, count, cause);
+}
+
+Result<TablePointer> TableStore::open_table(const std::string& name, int descriptor) {
+  Result<TablePointer> table = TableReader::open(descriptor);
+  if (has_error(table, ErrorCode::corrupt)) report_damage(name, table.error().describe());
   return table;
 }
 
-Status TableStore::publish_table(const std::string& name, const MappedTable& table) {
-  const Bytes bytes = table.get_bytes();
-  const Head head{bytes.size(), table.get_checksum()};
+Status TableStore::publish_table(const std::string& name, const TablePointer& table) {
+  const Head head{table->get_size(), table->get_checksum()};
   PageInserter inserter(pool_);
-  for (std::size_t offset = 0; offset < bytes.size(); offset += kPageBytes) {
-    const Bytes page = bytes.subspan(offset, std::min<std::size_t>(kPageBytes, head.size - offset));
-    RACKPOOL_TRY(inserter.add_page(make_body_name(name, head.checksum, offset), page));
-  }
+  RACKPOOL_TRY(visit_pages(*table, [&](std::uint64_t offset, Bytes page) {
+    return inserter.add_page(make_body_name(name, head.checksum, offset), page);
+  }));
   RACKPOOL_ASSIGN(uncached_count, inserter.finish());
   if (uncached_count > 0) return {};
   return pool_.replace_page(make_shared_key(name), std::as_bytes(std::span(&head, 1)))
       .map([](bool) {});
 }
 
-std::optional<MappedTable> TableStore::find_on_disk(const std::string& name) {
+TablePointer TableStore::find_on_disk(const std::string& name) {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<HeldTable> hold = find_hold(name);
-  if (hold && hold->table) return hold->table;
+  if (hold && hold->table) {
+    if (!hold->table->is_damaged()) return hold->table;
+    if (!std::exchange(hold->is_discarded, true)) {
+      report_damage(name, "the disk changed a block, or cannot read it");
+      delete_file(directory_ / name);
+    }
+    return nullptr;
+  }
   const FileDescriptor file(::open((directory_ / name).c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) return std::nullopt;
+  if (!file) return nullptr;
   lock.unlock();
-  const Result<MappedTable> table = map_table(name, file.get());
+  const Result<TablePointer> table = open_table(name, file.get());
   lock.lock();
   if (hold && hold->table) return hold->table;
   if (has_error(table, ErrorCode::corrupt)) delete_file(directory_ / name);
-  if (!table) return std::nullopt;
-  if (hold) hold->table = *table;
-  track_private_copy(name, *table);
-  return *table;
+  return table ? keep_table(name, *table) : nullptr;
 }
 
-Result<std::optional<MappedTable>> TableStore::find_table(const std::string& name) {
-  if (auto table = find_on_disk(name)) return table;
+Result<TablePointer> TableStore::find_table(const std::string& name) {
+  if (TablePointer table = find_on_disk(name)) return table;
   RACKPOOL_ASSIGN(head, read_head(name));
-  if (!head) return std::nullopt;
+  if (!head) return nullptr;
   return ignore_lost_copy(
       create_table(name, [&](int descriptor) { return copy_from_pool(name, *head, descriptor); }));
 }
 
-Result<std::optional<MappedTable>> TableStore::read_table(const std::string& name) {
-  if (auto table = find_on_disk(name)) return table;
+Result<TablePointer> TableStore::read_table(const std::string& name) {
+  if (TablePointer table = find_on_disk(name)) return table;
   RACKPOOL_ASSIGN(head, read_head(name));
-  if (!head) return std::nullopt;
+  if (!head) return nullptr;
   const FileDescriptor file(::memfd_create("table", MFD_CLOEXEC));
   if (!file) return make_system_error("cannot create a memory file");
   return ignore_lost_copy(copy_from_pool(name, *head, file.get()).and_then([&] {
-    return map_table(name, file.get());
+    return open_table(name, file.get());
   }));
 }
 
@@ -277,35 +320,6 @@ bool TableStore::delete_unused_tables(
       std::erase_if(paths, [&](const fs::path& path) { return holds_.contains(path.filename()); });
   for (const fs::path& path : paths) delete_file(path);
   return held_count == 0;
-}
-
-void TableStore::track_private_copy(const std::string& name, const MappedTable& table) {
-  if (const auto& mapping = table.get_mapping(); mapping && mapping->has_private_copy()) {
-    private_copies_.emplace_back(name, mapping);
-  }
-}
-
-void TableStore::release_private_copies(const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
-  std::erase_if(private_copies_, [](const auto& entry) { return entry.second.expired(); });
-  for (auto count = private_copies_.size(); count > 0 && !stop_token.stop_requested(); --count) {
-    if (TableMapping::get_private_copy_bytes() <= kRetainedCopyBytes) return;
-    // Other threads only append entries.
-    const auto entry = private_copies_.begin();
-    lock.unlock();
-    Status status;
-    if (const auto mapping = entry->second.lock()) {
-      status = mapping->release_private_copy(directory_ / entry->first);
-    }
-    const bool is_permanent = has_error(status, ErrorCode::corrupt);
-    if (is_permanent) spdlog::warn("keeping a table in memory: {}", status.error().describe());
-    lock.lock();
-    if (status || is_permanent) {
-      private_copies_.erase(entry);
-    } else {
-      private_copies_.splice(private_copies_.end(), private_copies_, entry);
-    }
-  }
 }
 
 Status TableStore::reserve_space(std::uint64_t size) {

@@ -38,14 +38,16 @@ class LayerVerifier {
   Result<std::vector<Extent>> verify_layer(std::uint64_t& verified_bytes) {
     RACKPOOL_TRY(chain_.load_tables());
     const image::LayerTree& layer = chain_.get_tree().layers[layer_index_];
-    for (const image::FileRecord& file : layer.get_files()) RACKPOOL_TRY(add_file(file));
+    RACKPOOL_ASSIGN(files, layer.read_files());
+    for (const image::FileRecord& file : files) RACKPOOL_TRY(add_file(file));
     RACKPOOL_TRY(insert_tails());
     RACKPOOL_TRY(pin_pages(pages_, verified_bytes));
     std::vector<std::uint32_t> data_blocks;
     const std::vector<Extent> data_extents = merge_pages(data_blocks);
 
-    const std::string metadata =
-        build_chunked_metadata(layer.get_metadata(), data_blocks, compute_relocation_offset(layer));
+    RACKPOOL_ASSIGN(plain_metadata, layer.read_metadata());
+    const std::string metadata = build_chunked_metadata(plain_metadata.get_bytes(), data_blocks,
+                                                        compute_relocation_offset(layer));
     std::vector<Extent> extents;
     for (std::size_t offset = 0; offset < metadata.size(); offset += kMetadataPageBytes) {
       RACKPOOL_ASSIGN(page, insert_derived_page(metadata.substr(offset, kMetadataPageBytes)));
@@ -72,13 +74,12 @@ class LayerVerifier {
     const std::uint32_t min_page_bytes = has_page_chunks ? kPageBytes : kBlockBytes + 1;
     std::uint64_t offset = 0;
     while (offset + min_page_bytes <= file.size) {
-      const image::PageRecord* page =
-          chain_.get_tree().find_page(file.layer_index, file.first_page + offset / kPageBytes);
-      if (page == nullptr) return make_error(ErrorCode::corrupt, "a tree table lacks a page");
+      RACKPOOL_ASSIGN(page, chain_.get_tree().read_page(file.layer_index,
+                                                        file.first_page + offset / kPageBytes));
       const std::uint32_t size =
           std::min<std::uint64_t>(kPageBytes, file.size - offset) / kBlockBytes * kBlockBytes;
       runs_.push_back({pages_.size(), 0, size});
-      pages_.push_back({{.size = size}, page->digest});
+      pages_.push_back({{.size = size}, page.digest});
       offset += size;
     }
     if (offset == file.size) return {};

@@ -67,8 +67,7 @@ std::vector<std::uint64_t> list_directory_blocks(Bytes metadata) {
 }
 
 // Returns the relocated numbers of the files that have several names.
-std::set<std::uint64_t> list_linked_inodes(const image::LayerTree& layer) {
-  const Bytes metadata = layer.get_metadata();
+std::set<std::uint64_t> list_linked_inodes(const image::LayerTree& layer, Bytes metadata) {
   const std::uint64_t distance = compute_relocation_offset(layer) / kInodeSlotBytes;
   std::set<std::uint64_t> numbers;
   for (const std::uint64_t offset : list_directory_blocks(metadata)) {
@@ -84,7 +83,7 @@ std::set<std::uint64_t> list_linked_inodes(const image::LayerTree& layer) {
 // Returns an upper bound of the offsets of the copy's inodes.
 std::uint64_t compute_inode_end_offset(const image::LayerTree& layer) {
   return compute_relocation_offset(layer) +
-         (layer.has_table() ? layer.get_metadata().size() : layer.get_image_bytes());
+         (layer.has_table() ? layer.get_metadata_bytes() : layer.get_image_bytes());
 }
 
 }  // namespace
@@ -102,7 +101,9 @@ std::optional<bool> has_colliding_hard_links(const image::FileTree& tree) {
     };
     if (std::ranges::none_of(indexes, overlaps_layer)) continue;
     if (!layer.has_table()) return std::nullopt;
-    for (const std::uint64_t number : list_linked_inodes(layer)) {
+    const Result<image::TableBytes> metadata = layer.read_metadata();
+    if (!metadata) return std::nullopt;
+    for (const std::uint64_t number : list_linked_inodes(layer, metadata->get_bytes())) {
       if (!numbers.insert(number).second) return true;
     }
   }
@@ -121,25 +122,37 @@ std::uint64_t compute_relocation_offset(const image::LayerTree& layer) {
                       kNumberPeriodBytes;
 }
 
-void EntryRelocator::relocate_entries(const image::LayerTree& layer, std::uint64_t offset,
-                                      MutableBytes bytes) {
-  const Bytes metadata = layer.get_metadata();
-  std::call_once(index_flag_, [&] { block_offsets_ = list_directory_blocks(metadata); });
-  const std::uint64_t root_number = get_root_number(metadata);
+Status EntryRelocator::build_index(const image::LayerTree& layer) {
+  const std::lock_guard lock(mutex_);
+  if (root_number_) return {};
+  RACKPOOL_ASSIGN(metadata, layer.read_metadata());
+  block_offsets_ = list_directory_blocks(metadata.get_bytes());
+  root_number_ = get_root_number(metadata.get_bytes());
+  return {};
+}
+
+Status EntryRelocator::relocate_entries(const image::LayerTree& layer, std::uint64_t offset,
+                                        MutableBytes bytes) {
+  RACKPOOL_TRY(build_index(layer));
   const std::uint64_t distance = compute_relocation_offset(layer) / kInodeSlotBytes;
-  const auto relocate_entry = [&](std::uint64_t position, const erofs::DirectoryEntry& entry) {
-    if (entry.inode_number == root_number) return;
-    for (const std::byte byte :
-         std::bit_cast<std::array<std::byte, 8>>(entry.inode_number + distance)) {
-      if (position >= offset && position - offset < bytes.size()) bytes[position - offset] = byte;
-      ++position;
-    }
-  };
+  std::array<std::byte, kBlockBytes> buffer;
   // No directory block crosses a block boundary.
   for (auto block = std::ranges::lower_bound(block_offsets_, offset - offset % kBlockBytes);
        block != block_offsets_.end() && *block < offset + bytes.size(); ++block) {
-    visit_entries(metadata, *block, relocate_entry);
+    const MutableBytes entries = std::span(buffer).first(std::min<std::uint64_t>(
+        kBlockBytes - *block % kBlockBytes, layer.get_metadata_bytes() - *block));
+    RACKPOOL_TRY(layer.read_metadata(*block, entries));
+    visit_entries(entries, 0, [&](std::uint64_t entry_offset, const erofs::DirectoryEntry& entry) {
+      if (+entry.inode_number == root_number_) return;
+      for (std::uint64_t position = *block + entry_offset;
+           const std::byte byte :
+           std::bit_cast<std::array<std::byte, 8>>(entry.inode_number + distance)) {
+        if (position >= offset && position - offset < bytes.size()) bytes[position - offset] = byte;
+        ++position;
+      }
+    });
   }
+  return {};
 }
 
 }  // namespace rackpool::mount

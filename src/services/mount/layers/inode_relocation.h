@@ -18,7 +18,7 @@ namespace rackpool::mount {
 [[nodiscard]] std::uint64_t compute_relocation_offset(const image::LayerTree& layer);
 
 // Whether hard-linked files of two layers have the same inode number. Returns nullopt if that
-// depends on a table that `tree` lacks.
+// depends on a table that `tree` lacks or cannot read.
 [[nodiscard]] std::optional<bool> has_colliding_hard_links(const image::FileTree& tree);
 
 // The directory entries of one layer. Thread-safe.
@@ -26,11 +26,17 @@ class EntryRelocator {
  public:
   // `bytes` are those at `offset` of the plain image of `layer`, which has its table. Makes their
   // entries refer to the copy, except for the root, whose number in the superblock has 16 bits.
-  void relocate_entries(const image::LayerTree& layer, std::uint64_t offset, MutableBytes bytes);
+  // Fails if the table is damaged.
+  [[nodiscard]] Status relocate_entries(const image::LayerTree& layer, std::uint64_t offset,
+                                        MutableBytes bytes);
 
  private:
-  std::once_flag index_flag_;
-  // Where each directory block starts in the metadata, in ascending order. Built by the first call.
+  [[nodiscard]] Status build_index(const image::LayerTree& layer);
+
+  // Guards the members below until the first successful call has set them.
+  std::mutex mutex_;
+  std::optional<std::uint64_t> root_number_;
+  // Where each directory block starts in the metadata, in ascending order.
   std::vector<std::uint64_t> block_offsets_;
 };
 

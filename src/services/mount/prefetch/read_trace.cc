@@ -153,9 +153,9 @@ void add_misses(const ReadTrace& trace, const StartObservation& start, ReadTrace
 }
 
 std::uint32_t hash_contents(const FileTree& tree, const FileRecord& file) {
-  const image::PageRecord* const page = tree.find_page(file.layer_index, file.first_page);
+  const Result<image::PageRecord> page = tree.read_page(file.layer_index, file.first_page);
   std::uint32_t hash = 0;
-  if (page != nullptr) std::memcpy(&hash, page->digest.bytes.data(), sizeof hash);
+  if (page) std::memcpy(&hash, page->digest.bytes.data(), sizeof hash);
   return hash + file.page_offset;
 }
 
@@ -164,8 +164,9 @@ std::vector<TraceEntry> encode_ranges(std::span<const BlockRange> ranges, const 
   // The index of the entry that ends at each block, so that a sequential read takes one entry.
   std::unordered_map<std::uint64_t, std::size_t> indexes_by_end;
   for (const BlockRange& range : ranges) {
-    const FileRecord* const file = tree.layers[range.layer_index].find_file(range.first_block);
-    if (file == nullptr) continue;
+    const std::optional<FileRecord> file =
+        tree.layers[range.layer_index].find_file(range.first_block);
+    if (!file) continue;
     const std::uint32_t first_block = range.first_block - file->first_block;
     const auto previous = indexes_by_end.extract(to_interval(range).lower());
     const std::size_t index = previous && first_block > 0 ? previous.mapped() : entries.size();
@@ -181,7 +182,7 @@ std::vector<TraceEntry> encode_ranges(std::span<const BlockRange> ranges, const 
 
 struct FileLocation {
   std::uint32_t layer_index = 0;
-  const FileRecord* file = nullptr;
+  std::optional<FileRecord> file;
 };
 using FilesByHash = std::unordered_map<std::uint32_t, FileLocation>;
 
@@ -193,11 +194,12 @@ void find_files(const FileTree& tree, FilesByHash& files, const HashFile& hash_f
   std::bitset<1 << 18> filter;
   for (const auto& entry : files) filter.set(entry.first % filter.size());
   for (const std::uint32_t layer_index : tree.list_mounted_layers()) {
-    for (const FileRecord& file : tree.layers[layer_index].get_files()) {
+    for (const FileRecord& file :
+         tree.layers[layer_index].read_files().value_or(std::vector<FileRecord>())) {
       const std::uint32_t hash = hash_file(file);
       const auto entry = filter[hash % filter.size()] ? files.find(hash) : files.end();
-      if (entry != files.end() && entry->second.file == nullptr) {
-        entry->second = {layer_index, &file};
+      if (entry != files.end() && !entry->second.file) {
+        entry->second = {layer_index, file};
       }
     }
   }
@@ -223,8 +225,8 @@ std::vector<BlockRange> find_speculative_ranges(const StartObservation& start,
   for (const BlockRange& run : runs) {
     if (run.block_count < 2 * kWindowBlockCount) continue;
     const auto is_inside_file = [&](std::uint32_t block) {
-      const FileRecord* const file = tree.layers[run.layer_index].find_file(block);
-      return file != nullptr && block > file->first_block;
+      const std::optional<FileRecord> file = tree.layers[run.layer_index].find_file(block);
+      return file && block > file->first_block;
     };
     if (is_inside_file(run.first_block)) {
       ranges.push_back({run.layer_index, run.first_block, kWindowBlockCount / 2});
@@ -279,7 +281,7 @@ ReadTrace decode_trace(std::string_view bytes, const FileTree& tree) {
   find_files(tree, files_by_path, [](const FileRecord& file) { return file.path_hash; });
   FilesByHash files_by_contents;
   for (const TraceEntry& entry : entries) {
-    if (files_by_path[entry.path_hash].file == nullptr) files_by_contents[entry.content_hash];
+    if (!files_by_path[entry.path_hash].file) files_by_contents[entry.content_hash];
   }
   find_files(tree, files_by_contents, std::bind_front(hash_contents, std::cref(tree)));
 
@@ -288,9 +290,9 @@ ReadTrace decode_trace(std::string_view bytes, const FileTree& tree) {
     std::uint64_t remaining_count = kMaxTraceBlockCount;
     for (const TraceEntry& entry : part.first(std::min(part.size(), kMaxTraceRangeCount))) {
       FileLocation location = files_by_path[entry.path_hash];
-      if (location.file == nullptr) location = files_by_contents[entry.content_hash];
-      const std::uint64_t file_block_count =
-          location.file == nullptr ? 0 : image::erofs::count_blocks(location.file->size);
+      if (!location.file) location = files_by_contents[entry.content_hash];
+      if (!location.file) continue;
+      const std::uint64_t file_block_count = image::erofs::count_blocks(location.file->size);
       if (entry.first_block >= file_block_count) continue;
       const std::uint32_t block_count = std::min<std::uint64_t>(
           {entry.block_count, file_block_count - entry.first_block, remaining_count});

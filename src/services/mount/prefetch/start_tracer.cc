@@ -25,11 +25,14 @@ constexpr std::size_t kMaxPathListBytes = 1 << 20;
 
 void store_paths(const Prefetcher& prefetcher, const Tree& tree, const ReadTrace& trace) {
   std::vector<std::string> paths;
-  const image::FileRecord* previous_file = nullptr;
+  // The layer index and the first block of the previous range's file.
+  std::optional<std::pair<std::uint32_t, std::uint32_t>> previous_file;
   for (std::size_t list_bytes = 0; const BlockRange& range : trace.replayed_ranges) {
     const image::LayerTree& layer = tree.chain.get_tree().layers[range.layer_index];
-    const image::FileRecord* const file = layer.find_file(range.first_block);
-    if (file == nullptr || std::exchange(previous_file, file) == file) continue;
+    const std::optional<image::FileRecord> file = layer.find_file(range.first_block);
+    if (!file) continue;
+    const std::pair file_id(range.layer_index, file->first_block);
+    if (std::exchange(previous_file, file_id) == file_id) continue;
     std::string path = layer.get_path(*file);
     list_bytes += path.size() + 1;
     if (list_bytes > kMaxPathListBytes) break;
@@ -45,7 +48,7 @@ void prefetch_blocks(Prefetcher& prefetcher, const Tree& tree, std::span<const B
   std::vector<PrefetchRange> file_ranges;
   for (const auto& [layer_index, first_block, block_count] : ranges) {
     const image::LayerTree& layer = tree.chain.get_tree().layers[layer_index];
-    if (const image::FileRecord* file = layer.find_file(first_block)) {
+    if (const std::optional<image::FileRecord> file = layer.find_file(first_block)) {
       file_ranges.push_back(
           {std::to_string(tree.layer_numbers[layer_index]) + layer.get_path(*file),
            first_block - file->first_block, block_count});
