@@ -31,6 +31,16 @@ constexpr const char* kConnectionSettings = R"(
 
 using Statement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)>;
 
+// SQLite answers a failed open with a read-only one. That would hide the cause, and after a brief
+// lack of descriptors leave the database read-only. This replacement repeats the failure instead.
+int open_without_fallback(const char* path, int flags, int mode) {
+  thread_local const char* failed_path = nullptr;
+  if (std::exchange(failed_path, nullptr) == path && (flags & O_ACCMODE) == O_RDONLY) return -1;
+  const int descriptor = ::open(path, flags, mode);
+  if (descriptor < 0 && (flags & O_ACCMODE) == O_RDWR) failed_path = path;
+  return descriptor;
+}
+
 int bind_parameter(const Statement& statement, int index, const SqlParameter& parameter) {
   if (!parameter.is_blob) return sqlite3_bind_int64(statement.get(), index, parameter.integer);
   // A null pointer would bind NULL.
@@ -68,6 +78,12 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& pa
 Database::~Database() { sqlite3_close(connection_); }
 
 Status Database::connect() {
+  static std::once_flag replacement_flag;
+  std::call_once(replacement_flag, [] {
+    sqlite3_vfs* const file_system = sqlite3_vfs_find(nullptr);
+    file_system->xSetSystemCall(file_system, "open",
+                                reinterpret_cast<sqlite3_syscall_ptr>(open_without_fallback));
+  });
   // SQLite gives the log the mode of this file. Closing a descriptor of the file would release the
   // lock of another Database in this process, so `mknod` creates it.
   if (::mknod(path_.c_str(), S_IFREG | 0600, 0) != 0 && errno != EEXIST)
@@ -218,8 +234,11 @@ Status Database::sync_log() {
     return error;
   }
   unsynced_log_ = {};
-  // The database's directory may be new. SQLite has synchronised only its contents.
-  if (synced_change_count_ < 0) RACKPOOL_TRY(sync_file(path_.parent_path() / ".."));
+  // The files and their directory may be new.
+  if (synced_change_count_ < 0) {
+    for (const char* directory : {".", ".."})
+      RACKPOOL_TRY(sync_file(path_.parent_path() / directory));
+  }
   synced_change_count_ = change_count;
   return {};
 }
