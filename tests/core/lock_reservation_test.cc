@@ -57,6 +57,7 @@ TEST_F(LockReservationTest, ReservationOfAStalledWaiterFailsNoAcquisition) {
   }
   stop_source.request_stop();
   ASSERT_THAT(open_inspector().inject_fault(NodeId{1}, LinkFault::heal), IsOk());
+  waiter.wait();
 }
 
 }  // namespace
