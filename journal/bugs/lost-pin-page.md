@@ -21,6 +21,15 @@ advisory load history, under a 32-bit check, while it has a pin. A pinned segmen
 - In a pool of 0.2.0, the history has room for about 64 node ids per MiB of segment size, and host words have no replica. Pins whose
   host word is lost stay until their node id pins again or [repairs them](missing-pin-replica.md), and then belong to its current host.
 
+## In format 4
+
+The replica is gone. A cleared bit is a pin, so a lost page pins its segments for every node, and a zero host word stands for an unknown host. That
+alone would pin them for ever on behalf of nodes that never run, so a node's bits count only while its host word is not the constant for no host.
+Each host's periodic release removes its own excess. The host words lie on other pages than the planes. If both are lost, each node id that no
+running host maps pages under needs `rackpool fence --node`.
+
+**Tests.** `PinTest.PinSurvivesTheLossOfAllItsWords`, `PinTest.ReleaseRemovesThePinsOfALostPlane`.
+
 ## The other tables, by their code
 
 | Table | After a lost page |

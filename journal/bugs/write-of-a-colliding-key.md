@@ -1,4 +1,4 @@
-# A write of a colliding key makes a damaged key absent (open)
+# A write of a colliding key makes a damaged key absent
 
 **Found by** the review of the journal.
 
@@ -19,4 +19,13 @@ second, they must keep failing. So one of the two promises fails, and the first 
 
 These were judged on paper. The simulator therefore still gives each key its own fingerprint in seeds with damage.
 
-**Test.** `test_damaged_key_stays_corrupt_after_put_of_colliding_key` is expected to fail.
+**Fix.** The second promise won: no write removes such a slot. A put of any key with its fingerprint takes a new slot, and an erase or
+a conditional put of such a key fails with `corrupt` while the key has no intact slot. `rackpool repair` erases the damaged slots.
+
+Before it inserts, the writer replaces the damaged reference with a destroyed slot. Otherwise a node that still caches the old object intact would
+find that slot first, and return the superseded value. That case was found by reasoning, before any test.
+
+**Cost.** Scans and exports fail until the repair, also after the key has been written again. The checkers of the simulator and of `torture` now accept
+`corrupt` for an absent key that has had an exposed value.
+
+**Tests.** `DestroyedHeaderTest`, `test_damaged_key_stays_corrupt_after_put_of_colliding_key`.

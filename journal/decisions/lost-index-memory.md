@@ -134,3 +134,10 @@ count the replacement as evidence. That case then passed 3,520 runs.
 At first any `kLostSlot` in a page's buckets counted, so one lost slot spread through intact pages to every neighbouring
 bucket without a valid checksum: in a small index full of pages, 1,899 of 2,000 absent keys read as `corrupt` instead of 201.
 The replacement now keeps the page's line number, and counts only for that page.
+
+## Format 4 has no bucket checksum
+
+Only executors store into the index, so no stray store reaches a slot, and a slot is judged by its form alone. The checksum in a bucket's last slot is
+gone, and with it the verification of every object of a bucket that had once been full. That verification made an unrelated destroyed header fail a
+miss (`test_destroyed_headers_leave_absent_keys_absent`), and cost a scan two round trips for each such bucket. An insert or erase also saves the
+round trips that updated the checksum.

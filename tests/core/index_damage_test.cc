@@ -7,6 +7,7 @@
 #include "core/fabric/link.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/index/bucket_check.h"
+#include "core/node/damaged_slots.h"
 #include "core/pool/pool_counters.h"
 #include "core/rack_fixture.h"
 #include "page_cache/page_fixture.h"
@@ -116,53 +117,42 @@ TEST_P(LostIndexTest, NoSavedKeyReadsAsAbsent) {
               testing::ElementsAre("512 index slots have lost their memory"));
 }
 
-TEST_P(LostIndexTest, NoStoreIntoASlotMakesItsKeyAbsent) {
+TEST_P(LostIndexTest, NoMalformedSlotMakesItsKeyAbsent) {
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
   Inspector inspector = open_inspector();
   put_keys(session);
+  const std::vector<std::uint64_t> earlier_words = read_index();
+  ASSERT_THAT(session.put({"t", "key"}, {}), IsOk());
+  const std::vector<std::uint64_t> words = read_index();
+  const std::size_t index = std::ranges::mismatch(words, earlier_words).in1 - words.begin();
+  std::vector<std::uint64_t> stores{0, 1, kAllOnes, earlier_words[index] ^ 1 << 17,
+                                    words[index] ^ Slot::kTentativeBit};
   std::mt19937_64 random(1);
-  for (const std::string name : {"first", "second", "third"}) {
-    const std::vector<std::uint64_t> earlier_words = read_index();
-    ASSERT_THAT(session.put({"t", name}, to_bytes(name)), IsOk());
-    const std::vector<std::uint64_t> words = read_index();
-    const std::size_t index = std::ranges::mismatch(words, earlier_words).in1 - words.begin();
-    std::vector<std::uint64_t> stores{0, 1, kAllOnes, kEmptySlotWord};
-    for (std::size_t bit = 0; bit < 64; ++bit) {
-      stores.insert(stores.end(), {words[index] ^ std::uint64_t{1} << bit, random(),
-                                   words[index ^ (1 + bit % 15)], words[random() % words.size()]});
-    }
-    std::erase(stores, words[index]);
-    for (const std::uint64_t word : stores) {
-      SCOPED_TRACE(testing::Message() << std::hex << words[index] << " became " << word);
-      overwrite_slot(index, word);
-      // A larger size class still references the value.
-      if (get_answer(session, {"t", name}) == name) continue;
-      ASSERT_EQ(get_answer(session, {"t", name}), "corrupt");
-      ASSERT_THAT(session.erase({"t", name}, Version{1, 1}), FailsWith(ErrorCode::corrupt));
-      ASSERT_NE(get_or_throw(inspector.check()).problem_count, 0);
-      // A scan does not look for copies among slots with the same fingerprint.
-      if (Slot(word).get_tag() == Slot(words[index]).get_tag()) continue;
-      ASSERT_THAT(session.scan({}, [](const ScanEntry&) { return true; }),
-                  FailsWith(ErrorCode::corrupt));
-    }
-    overwrite_slot(index, words[index]);
+  std::generate_n(std::back_inserter(stores), 64, random);
+  for (const std::uint64_t word : stores) {
+    SCOPED_TRACE(testing::Message() << std::hex << words[index] << " became " << word);
+    overwrite_slot(index, word);
+    ASSERT_EQ(get_answer(session, {"t", "key"}), "corrupt");
+    ASSERT_NE(get_or_throw(inspector.check()).problem_count, 0);
+    ASSERT_THAT(session.scan({}, [](const ScanEntry&) { return true; }),
+                FailsWith(ErrorCode::corrupt));
+    ASSERT_THAT(session.erase({"t", "key"}), FailsWith(ErrorCode::corrupt));
   }
 }
 
-TEST_P(LostIndexTest, InsertsAndErasesKeepTheBucketChecksumsValid) {
+TEST_P(LostIndexTest, RepairGivesUpOnlyTheLostKeys) {
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
   put_keys(session);
-  for (int index = 0; index < kKeyCount; index += 3) {
-    ASSERT_THAT(session.erase({"t", std::to_string(index)}), IsOk());
-  }
-  const std::vector<std::uint64_t> words = read_index();
-  for (std::size_t first = 0; first < words.size(); first += kWordsPerLine) {
-    const BucketWords bucket(&words[first], kWordsPerLine);
-    const PoolOffset last_slot = layout_.index.offset + (first + kChecksumPosition) * kWordBytes;
-    ASSERT_EQ(bucket.back(), layout_.get_empty_word(last_slot) ^ compute_bucket_checksum(bucket));
-  }
+  EXPECT_EQ(get_or_throw(erase_damaged_slots(session)), 0);
+  punch_hole(PoolOffset{round_up(to_integer(layout_.index.offset), 4096)}, 4096);
+  const std::vector<std::string> lost_names = list_lost_keys(session);
+  EXPECT_EQ(get_or_throw(erase_damaged_slots(session)), 512);
+  expect_consistent();
+  for (const std::string& name : lost_names)
+    ASSERT_THAT(session.put({"t", name}, to_bytes(name), kAbsent), IsOk());
+  EXPECT_THAT(list_lost_keys(session), testing::IsEmpty());
 }
 
 TEST_P(LostIndexTest, PagesAreServedWithoutAnyIndex) {
@@ -187,10 +177,9 @@ TEST_F(IndexDamageTest, LostSlotAffectsOnlyTheKeysOfItsBucket) {
       corrupt_count += get_answer(session, {"t", std::to_string(index)}) == "corrupt" ? 1 : 0;
     return corrupt_count;
   };
-  overwrite_slot(kChecksumPosition, kLostSlot.get_word());
+  overwrite_slot(0, kLostSlot.get_word());
   const int expected_count = count_corrupt_keys();
   ASSERT_GT(expected_count, 0);
-  // The pages fill the buckets, which then have no checksum, so a miss verifies each page.
   for (int index = 0; index < 200; ++index)
     CountingSource(std::to_string(index), 1).read_all(session);
   EXPECT_EQ(count_corrupt_keys(), expected_count);
@@ -217,84 +206,18 @@ TEST_F(IndexDamageTest, PoolIsFullyAllocatedOrRefused) {
   EXPECT_GE(file_status.st_blocks * 512, file_status.st_size);
 }
 
-// Two buckets and three fingerprints, so that every operation meets the damaged slot. The parameter
-// selects the stray store.
-class StraySlotTest : public IndexDamageTest, public testing::WithParamInterface<int> {
- public:
-  static constexpr int kStoreCount = 12;
-
- protected:
-  static constexpr Key kKey{"t", "victim"};
-
-  // Returns the index of the slot that `insert` fills.
-  std::size_t find_new_slot(const std::function<void()>& insert) const {
-    const std::vector<std::uint64_t> earlier_words = read_index();
-    insert();
-    const std::vector<std::uint64_t> words = read_index();
-    return std::ranges::mismatch(words, earlier_words).in1 - words.begin();
-  }
-
-  void SetUp() override {
-    format_pool(8, {.fingerprint_bits = 2});
-    std::optional<Node> node = join_node(0);
-    Session session = get_or_throw(node->open_session());
-    const std::size_t index =
-        find_new_slot([&] { get_or_throw(session.put(kKey, to_bytes("v"))); });
-    const std::size_t other = find_new_slot([&] { get_or_throw(session.put({"0", "0"}, {})); });
-    const std::size_t page = find_new_slot([&] { CountingSource("s", 1).read_all(session); });
-    node.reset();
-    const std::vector<std::uint64_t> words = read_index();
-    const std::uint64_t word = words[index];
-    const std::uint64_t page_bit = std::uint64_t{1} << Slot::kTagShift;
-    const std::uint64_t other_fingerprint = std::uint64_t{Slot(word).get_fingerprint() % 3U + 1}
-                                            << 48;
-    const std::uint64_t renamed = (word & Slot::kRangeMask) | other_fingerprint;
-    const std::array<std::uint64_t, kStoreCount> stores{word ^ page_bit,
-                                                        word ^ Slot::kTentativeBit,
-                                                        Slot(word).to_tentative().get_word(),
-                                                        renamed,
-                                                        renamed ^ page_bit,
-                                                        renamed | Slot::kMarkerBits,
-                                                        Slot(renamed).to_tentative().get_word(),
-                                                        other_fingerprint | 12345,
-                                                        other_fingerprint | page_bit | 12345,
-                                                        words[other],
-                                                        words[page],
-                                                        words[page] ^ page_bit};
-    overwrite_slot(index, stores.at(GetParam()));
-  }
-};
-
-TEST_P(StraySlotTest, NoLaterOperationMakesTheKeyAbsent) {
-  Node node = join_node(1);
+TEST_F(IndexDamageTest, MissInABucketThatWasFullLoadsNoObject) {
+  format_pool(64, {});
+  Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
-  const auto expect_loss = [&](const char* operation) {
-    EXPECT_EQ(get_answer(session, kKey), "corrupt") << "after " << operation;
-    EXPECT_NE(get_or_throw(open_inspector().check()).problem_count, 0) << "after " << operation;
-  };
-  expect_loss("the store");
-  ASSERT_THAT(page_cache::evict_all_pages(session), IsOk());
-  expect_loss("an eviction");
-  CountingSource("other", 4 * kMebibyte).read_all(session);
-  expect_loss("page loads");
-  for (const bool is_atomic : {false, true}) {
-    for (int index = 0; index < 40; ++index) {
-      const std::string name = std::to_string(index);
-      Write write{{name, name}};
-      std::ignore = is_atomic ? session.put_atomic({&write, 1}) : session.put_batch({&write, 1});
-    }
-    expect_loss("inserts");
-    for (int index = 0; index < 80; ++index) {
-      const std::string name = std::to_string(index / 2);
-      std::ignore = session.erase({name, name});
-    }
-    expect_loss("erases");
-  }
-  ASSERT_THAT(session.put(kKey, to_bytes("new")), IsOk());
-  EXPECT_EQ(get_answer(session, kKey), "new");
+  for (int index = 0; index < 1000; ++index)
+    std::ignore = session.put({"t", std::to_string(index)}, {});
+  ASSERT_THAT(session.erase({"t", "0"}), IsOk());
+  // A miss that loaded any object would report it as damaged.
+  punch_hole(layout_.data_begin, layout_.data_end - layout_.data_begin);
+  for (int index = 0; index < 100; ++index)
+    ASSERT_EQ(get_answer(session, {"other", std::to_string(index)}), "not_found");
 }
-
-INSTANTIATE_TEST_SUITE_P(Stores, StraySlotTest, testing::Range(0, StraySlotTest::kStoreCount));
 
 // With two buckets and one fingerprint, the index cannot tell any two keys apart.
 class DestroyedHeaderTest : public IndexDamageTest {
@@ -329,20 +252,39 @@ TEST_F(DestroyedHeaderTest, NoTenantGetsItsBytesAndIntactValuesAreUnaffected) {
   ASSERT_THAT(session_->put(kIntactKey, to_bytes("second value of b")), IsOk());
   EXPECT_EQ(get_answer(*session_, kDamagedKey), "corrupt");
 
-  ASSERT_THAT(session_->erase(kDamagedKey), IsOk());
+  EXPECT_THAT(session_->erase(kDamagedKey), FailsWith(ErrorCode::corrupt, "rackpool repair"));
+  EXPECT_EQ(get_or_throw(erase_damaged_slots(*session_)), 1);
   EXPECT_EQ(get_answer(*session_, kDamagedKey), "not_found");
   EXPECT_EQ(get_answer(*session_, kAbsentKey), "not_found");
   EXPECT_EQ(get_answer(*session_, kIntactKey), "second value of b");
   expect_consistent();
+  ASSERT_THAT(session_->erase(kIntactKey), IsOk());
+  expect_all_free();
 }
 
-// The limit that docs/promises.md states.
-TEST_F(DestroyedHeaderTest, WritingAnAbsentKeyWithItsFingerprintReplacesIt) {
-  EXPECT_THAT(session_->put(kAbsentKey, {}, kAbsent), FailsWith(ErrorCode::conflict));
-  ASSERT_THAT(session_->put(kAbsentKey, to_bytes("value of c")), IsOk());
-  EXPECT_EQ(get_answer(*session_, kAbsentKey), "value of c");
-  EXPECT_EQ(get_answer(*session_, kDamagedKey), "not_found");
+TEST_F(DestroyedHeaderTest, NoWriteOfAnotherKeyMakesItsKeyAbsent) {
+  EXPECT_THAT(session_->put(kAbsentKey, {}, kAbsent), FailsWith(ErrorCode::corrupt));
+  EXPECT_THAT(session_->erase(kAbsentKey), FailsWith(ErrorCode::corrupt));
+  for (const bool is_atomic : {false, true}) {
+    Write write{kAbsentKey, to_bytes("value of c")};
+    ASSERT_THAT(is_atomic ? session_->put_atomic({&write, 1}) : session_->put_batch({&write, 1}),
+                IsOk());
+    EXPECT_EQ(get_answer(*session_, kAbsentKey), "value of c");
+    EXPECT_EQ(get_answer(*session_, kDamagedKey), "corrupt");
+    ASSERT_THAT(session_->erase(kAbsentKey), IsOk());
+    EXPECT_EQ(get_answer(*session_, kDamagedKey), "corrupt");
+  }
   EXPECT_EQ(get_answer(*session_, kIntactKey), "value of b");
+}
+
+TEST_F(DestroyedHeaderTest, ItsKeyGetsANewSlotThatTheRepairKeeps) {
+  ASSERT_THAT(session_->put(kDamagedKey, to_bytes("second value of a")), IsOk());
+  EXPECT_EQ(get_answer(*session_, kDamagedKey), "second value of a");
+  // Otherwise a node that still caches the old object could return it.
+  EXPECT_EQ(
+      std::ranges::count_if(read_index(), [](auto word) { return Slot(word).is_destroyed(); }), 1);
+  EXPECT_EQ(get_or_throw(erase_damaged_slots(*session_)), 1);
+  EXPECT_EQ(get_answer(*session_, kDamagedKey), "second value of a");
   expect_consistent();
 }
 

@@ -68,7 +68,6 @@ TEST_F(LockRecoveryTest, LostExtensionOfARevokedHolderStillExcludes) {
   EXPECT_GE(std::chrono::steady_clock::now(), start_time + extension);
 }
 
-// Release 0.2.0 created its pools so.
 TEST_F(LockRecoveryTest, TablesWithoutCanariesBecomeUsableInsideReadSections) {
   start_nodes(1s);
   zero_lock_tables();

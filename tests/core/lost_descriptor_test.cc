@@ -59,7 +59,7 @@ TEST_F(LostDescriptorTest, AmenderFailsAfterTheLossOfAnyPageOfClaimableDescripto
     ScanAmender amender(*reader_, "", [](Key, std::optional<Bytes>) { return Status(); });
     ASSERT_THAT(amender.start(), IsOk());
     publish_group();
-    zero_range(std::exchange(begin, end), std::min(end, layout.pin_hosts));
+    zero_range(std::exchange(begin, end), std::min(end, layout.pin_planes));
     EXPECT_THAT(amender.finish(), FailsWith(ErrorCode::unavailable)) << to_integer(end);
   }
   ScanAmender amender(*reader_, "", [](Key, std::optional<Bytes>) { return Status(); });
@@ -111,10 +111,14 @@ TEST_F(LostDescriptorTest, LostCommitCountValidatesNoPassThatOverlapsACommit) {
   publish_group();
   const ChangeCounts cached_counts = table.load_counts();
   ASSERT_TRUE(is_accepted(cached_counts));
-  zero_range(table.get_counts_offset(), table.get_counts_offset() + kWordBytes);
+  zero_range(table.get_counts_offset(), table.get_counts_offset() + sizeof(ChangeCounts));
   EXPECT_FALSE(is_accepted(initial_counts));
   publish_group();
   EXPECT_FALSE(is_accepted(cached_counts));
+  EXPECT_FALSE(is_accepted(table.load_counts()));
+  table.repair_counts(member_->runtime.get_random());
+  EXPECT_FALSE(is_accepted(cached_counts));
+  EXPECT_TRUE(is_accepted(table.load_counts()));
 }
 
 }  // namespace

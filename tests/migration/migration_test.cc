@@ -2,6 +2,9 @@
 #include <future>
 
 #include "core/base/file_descriptor.h"
+#include "core/fabric/link.h"
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/layout/layout.h"
 #include "core/pool/migration/migration.h"
 #include "core/pool/migration/released_contents.h"
 #include "core/pool/migration/released_users.h"
@@ -83,6 +86,48 @@ TEST_P(RefusedMigrationTest, TruncatedFileIsRefused) {
 
 INSTANTIATE_TEST_SUITE_P(, RefusedMigrationTest, testing::Values("default", "committed_1745819"),
                          [](const auto& test) { return test.param; });
+
+class SparseFormat2Test : public ReleasedFixture {
+ protected:
+  SparseFormat2Test() : ReleasedFixture("sparse") {}
+
+  void zero_words(const std::function<PoolRange(const Layout&)>& get_range) const {
+    const PoolFile file = get_or_throw(PoolFile::open(path_));
+    const PoolRange range = get_range(get_or_throw(Layout::parse(file.get_geometry())));
+    get_or_throw(file.write_words(range.offset, std::vector<std::uint64_t>(range.size / 8)));
+  }
+};
+
+// Its empty slots were zero.
+TEST_F(SparseFormat2Test, MigratedPoolDetectsLostIndexMemory) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  zero_words([](const Layout& layout) {
+    return PoolRange{layout.index.offset, layout.index.bucket_count * kLineBytes};
+  });
+  EXPECT_THAT(session.get_string({get_tenant(0), get_name(0)}), FailsWith(ErrorCode::corrupt));
+}
+
+// Its token counters started at zero.
+TEST_F(SparseFormat2Test, MigratedPoolDetectsLostTokenCounters) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  for (std::uint64_t replica = 0; replica < 3; ++replica) {
+    zero_words([replica](const Layout& layout) {
+      return PoolRange{layout.lock_tokens + replica * layout.replica_stride_bytes,
+                       kTokenStripeCount * kLineBytes};
+    });
+  }
+  EXPECT_THAT(session.acquire_lock({"a", "lock"}), FailsWith(ErrorCode::corrupt, "token"));
+}
+
+TEST_F(SparseFormat2Test, MigratedPoolDetectsALossOfAllWordsBeforeItsIndex) {
+  expect_migrated_pool();
+  zero_words([](const Layout& layout) {
+    return PoolRange{PoolOffset{0}, to_integer(layout.index.offset)};
+  });
+  EXPECT_THAT(Node::join({.location = {directory_}}), FailsWith(ErrorCode::corrupt));
+}
 
 class KilledRackTest : public ReleasedFixture {
  protected:

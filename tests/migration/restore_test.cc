@@ -5,7 +5,6 @@
 #include <set>
 
 #include "core/fabric/pool_file/pool_file.h"
-#include "core/index/bucket_check.h"
 #include "core/index/object_format.h"
 #include "core/index/slot.h"
 #include "core/rack_fixture.h"
@@ -176,7 +175,6 @@ TEST_P(RestoreTest, AFlippedBitOfASlotDoesNotMakeItsKeyAbsent) {
   }
 }
 
-// With an even parameter, no bucket has a valid checksum, as in a TCP pool.
 TEST_P(RestoreTest, AnOverwrittenSlotDoesNotMakeItsKeyAbsent) {
   create_small_rack();
   constexpr int kValueCount = 200;
@@ -200,10 +198,6 @@ TEST_P(RestoreTest, AnOverwrittenSlotDoesNotMakeItsKeyAbsent) {
       const std::uint64_t fingerprint =
           slot.get_fingerprint() ^ (slot.get_fingerprint() == 0xff ? 0xff00 : 0xff);
       words[0] = fingerprint << 48 | low_bits[index++ % low_bits.size()];
-      if (GetParam() % 2 == 0) {
-        words.back() = layout.get_empty_word(offset + kChecksumPosition * kWordBytes) ^
-                       compute_bucket_checksum(words) ^ 2;
-      }
       get_or_throw(file.write_words(offset, words));
     }
   }

@@ -4,11 +4,8 @@
 #include "core/node/session_state.h"
 #include "core/page_cache/alias_flusher.h"
 #include "core/page_cache/page_pins.h"
-#include "core/pool/pool_counters.h"
 #include "core/rack_fixture.h"
 #include "rackpool/page_cache.h"
-
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -31,10 +28,8 @@ constexpr PoolOptions kOptions{.pool_bytes = 64 * kMebibyte,
 
 class PinTest : public RackFixture {
  protected:
-  virtual Status format_pool() { return create_pool(directory_ / "pool", kOptions); }
-
   void SetUp() override {
-    ASSERT_THAT(format_pool(), IsOk());
+    ASSERT_THAT(create_pool(directory_ / "pool", kOptions), IsOk());
     const auto host = get_or_throw(native::open_system_host(directory_ / "pool"));
     address_space_position_ = PoolFileLayout(host->get_geometry()).address_space;
     server_ = get_or_throw(native::MailboxServer::start(host));
@@ -140,29 +135,7 @@ TEST_F(PinTest, PinOutlivesItsNodeAndOnlyItsHostOrAnOperatorReleasesIt) {
   EXPECT_THAT(insert_and_pin(session, kOtherHost, 0), IsOk());
 }
 
-TEST_F(PinTest, PinAndItsHostSurviveALostPageOfEitherReplica) {
-  Node node = join_node(kLastNode);
-  Session session = get_or_throw(node.open_session());
-  const Layout layout = get_layout(session);
-  std::uint64_t offset = 0;
-  for (const std::uint64_t stride_bytes : {layout.pin_replica_stride_bytes, std::uint64_t{0}}) {
-    ASSERT_THAT(release_pins(session, kHost), IsOk());
-    EXPECT_EQ(get_status().pinned_bytes, 0);
-    offset = get_or_throw(insert_and_pin(session, kHost, 0));
-    zero_page(layout.pin_hosts + stride_bytes);
-    zero_page(PoolOffset{to_integer(layout.lock_names) - 1} + stride_bytes);
-    EXPECT_THAT(insert_and_pin(session, kOtherHost, 0), FailsWith(ErrorCode::conflict));
-    ASSERT_THAT(release_pins(session, kOtherHost), IsOk());
-    EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
-  }
-  fill_pool_with_values(session);
-  EXPECT_TRUE(has_page_at(offset, 0));
-  ASSERT_THAT(release_pins(session, kHost), IsOk());
-  EXPECT_EQ(get_status().pinned_bytes, 0);
-}
-
-// Expected to fail: zero means unpinned, and no third word contradicts two lost replicas.
-TEST_F(PinTest, PinSurvivesTheLossOfBothReplicas) {
+TEST_F(PinTest, PinSurvivesTheLossOfAllItsWords) {
   Node node = join_node(kLastNode);
   Session session = get_or_throw(node.open_session());
   const Layout layout = get_layout(session);
@@ -174,23 +147,37 @@ TEST_F(PinTest, PinSurvivesTheLossOfBothReplicas) {
   const std::string value = make_value(1, 500'000);
   for (int index = 0; index < 4000 && has_page_at(offset, 0); ++index)
     ASSERT_THAT(session.put({"other", "key"}, to_bytes(value)), IsOk());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_page_at(offset, 0)), "has_page_at");
+  EXPECT_TRUE(has_page_at(offset, 0));
 }
 
-TEST_F(PinTest, RepairRestoresEitherReplicaButNoReleasedPin) {
+TEST_F(PinTest, ReleaseRemovesThePinsOfALostPlane) {
   Node node = join_node(kLastNode);
   Session session = get_or_throw(node.open_session());
   const Layout layout = get_layout(session);
   const std::array offsets{get_or_throw(insert_and_pin(session, kHost, 0))};
-  for (const std::uint64_t replica : {1, 0, 1}) {
-    zero_bytes(layout.pin_hosts + replica * layout.pin_replica_stride_bytes,
-               layout.lock_names - layout.pin_hosts);
-    ASSERT_THAT(page_cache::repair_pins(session, kOtherHost, offsets), IsOk());
-    ASSERT_THAT(page_cache::repair_pins(session, kHost, offsets), IsOk());
-    EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
-  }
+  for (std::uint64_t seed = 1; seed < 100; ++seed) insert_page(session, seed);
+  zero_page(layout.pin_planes);
+  zero_page(PoolOffset{to_integer(layout.index.offset) - 1});
+  EXPECT_GT(get_status().pinned_bytes, 2 * kMebibyte);
+  EXPECT_THAT(insert_and_pin(session, kOtherHost, 0), FailsWith(ErrorCode::conflict));
+  ASSERT_THAT(release_pins(session, kHost, offsets), IsOk());
+  EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
   ASSERT_THAT(release_pins(session, kHost), IsOk());
-  ASSERT_THAT(page_cache::repair_pins(session, kHost, offsets), IsOk());
+  EXPECT_EQ(get_status().pinned_bytes, 0);
+}
+
+TEST_F(PinTest, OnlyAHostWithMappingsReplacesALostHostWord) {
+  Node node = join_node(kLastNode);
+  Session session = get_or_throw(node.open_session());
+  const Layout layout = get_layout(session);
+  const std::array offsets{get_or_throw(insert_and_pin(session, kHost, 0))};
+  zero_bytes(layout.pin_hosts, layout.transactions - layout.pin_hosts);
+  EXPECT_THAT(insert_and_pin(session, kOtherHost, 0), FailsWith(ErrorCode::conflict));
+  ASSERT_THAT(release_pins(session, kOtherHost), IsOk());
+  EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
+  ASSERT_THAT(release_pins(session, kHost, offsets), IsOk());
+  EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
+  ASSERT_THAT(release_pins(session, kHost), IsOk());
   EXPECT_EQ(get_status().pinned_bytes, 0);
 }
 
@@ -210,72 +197,6 @@ TEST_F(PinTest, PinOfAnUnlinkedPageSurvivesALostPermissionWord) {
   fill_pool_with_values(session);
   EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
   EXPECT_TRUE(has_page_at(range.offset, 0, 30'000));
-}
-
-// The layout of a pool that release 0.2.0 created.
-class UnpaddedPinTest : public PinTest {
-  Status format_pool() override {
-    const Layout layout = get_or_throw(
-        plan_pool(kOptions, get_system_runtime().get_random() | 1, 1, {.has_lock_names = false})
-            .and_then(Layout::parse));
-    return create_pool_file(directory_ / "pool", layout.geometry, make_initial_fills(layout));
-  }
-};
-
-TEST_F(UnpaddedPinTest, PinSurvivesALostPageAndTheLoadHistoryPinsNothing) {
-  Node node = join_node(kLastNode);
-  Session session = get_or_throw(node.open_session());
-  const std::uint64_t offset = get_or_throw(insert_and_pin(session, kHost, 0));
-  // These loads select each entry of the load history about three times.
-  std::string page(kMebibyte / 2, 'p');
-  for (int index = 1; index < 400; ++index)
-    get_or_throw(
-        page_cache::insert_page(session, {"t", std::to_string(index)}, to_mutable_bytes(page)));
-  const Layout layout = get_layout(session);
-  zero_bytes(layout.pin_hosts, layout.index.offset - layout.pin_hosts);
-  EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
-  fill_pool_with_values(session);
-  EXPECT_TRUE(has_page_at(offset, 0));
-  ASSERT_THAT(
-      PagePinner(session, kHost).pin_page({"t", "0"}, to_mutable_bytes(page).first(kPageBytes)),
-      IsOk());
-  ASSERT_THAT(release_pins(session, kHost), IsOk());
-  EXPECT_EQ(get_status().pinned_bytes, 0);
-}
-
-TEST_F(UnpaddedPinTest, RetainedPinWithoutAReplicaSurvivesALostPage) {
-  Node node = join_node(kLastNode);
-  Session session = get_or_throw(node.open_session());
-  const Layout layout = get_layout(session);
-  const std::array offsets{get_or_throw(insert_and_pin(session, kHost, 0))};
-  // Release 0.2.0 writes no second replica.
-  zero_bytes(layout.load_history + kLineBytes, layout.load_history_entry_count * kWordBytes);
-  ASSERT_THAT(release_pins(session, kHost, offsets), IsOk());
-  zero_bytes(layout.pin_hosts, layout.index.offset - layout.pin_hosts);
-  EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
-  fill_pool_with_values(session);
-  EXPECT_TRUE(has_page_at(offsets[0], 0));
-  // The release needs the host word, which has no replica in this layout.
-  ASSERT_THAT(page_cache::repair_pins(session, kHost, offsets), IsOk());
-  ASSERT_THAT(release_pins(session, kHost), IsOk());
-  EXPECT_EQ(get_status().pinned_bytes, 0);
-}
-
-TEST(PinLayoutTest, ReplicaLiesOnOtherPagesBetweenTheLockNamesAndTheIndex) {
-  for (const std::uint64_t lock_capacity : {1, 400, 16384}) {
-    const PoolOptions options{.pool_bytes = 64 * kMebibyte,
-                              .node_count = kLastNode + 1,
-                              .lock_capacity = lock_capacity,
-                              .is_native = true};
-    const Layout layout = get_or_throw(plan_pool(options, 1, 1).and_then(Layout::parse));
-    const std::uint64_t stride_bytes = layout.pin_replica_stride_bytes;
-    EXPECT_GE(stride_bytes, kDevicePageBytes);
-    EXPECT_GE(layout.pin_hosts + stride_bytes,
-              layout.lock_names + layout.locks.bucket_count * kLineBytes);
-    EXPECT_EQ(layout.lock_names + stride_bytes, layout.index.offset);
-    const Result<Geometry> unpadded = plan_pool(options, 1, 1, {.has_lock_names = false});
-    EXPECT_EQ(get_or_throw(unpadded.and_then(Layout::parse)).pin_replica_stride_bytes, 0);
-  }
 }
 
 TEST_F(PinTest, DamagedPageIsRefusedAndCanBeReplaced) {
@@ -350,7 +271,7 @@ TEST_F(PinTest, VerifiedRangeIsPinnedOnlyInItsGeneration) {
   EXPECT_TRUE(has_error(pin_range(), ErrorCode::not_found));
 }
 
-TEST_F(PinTest, GenerationOfVersionOneProvesNothing) {
+TEST_F(PinTest, GenerationWithoutItsHighBitsProvesNothing) {
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
   const SegmentId segment{get_or_throw(insert_and_verify(session, kHost, 0)).segment_index};

@@ -166,7 +166,11 @@ RegisterChecker::Finding RegisterChecker::admit_reads(Timestamp watermark,
     }
   }
   pending_calls_.erase(decided.begin(), decided.end());
-  const auto is_absent_or_damaged = [](const Record& call) { return call.variant != 0; };
+  // The slot of a destroyed header stays, so its key reads as corrupt whenever it is absent.
+  const auto is_absent_or_damaged = [&](const Record& call) {
+    return call.variant != 0 ||
+           (call.outcome == Outcome::corrupt && has_exposed_value(call.end, timeline));
+  };
   if (std::ranges::any_of(observations_, is_absent_or_damaged)) {
     std::vector<Record> calls;
     std::ranges::copy_if(observations_, std::back_inserter(calls), is_absent_or_damaged);
@@ -174,10 +178,26 @@ RegisterChecker::Finding RegisterChecker::admit_reads(Timestamp watermark,
     const Precedence precedence(*this);
     for (Record& call : calls) {
       call.variant = 0;
-      if (!has_damaged_cause(call, precedence, timeline)) observations_.push_back(call);
+      const auto is_absent_during_call = [&](const auto& entry) {
+        const Period& period = entry.second;
+        return !period.is_value() && period.write.start <= call.end &&
+               period.get_last_time() >= precedence.get_threshold(false, call.start);
+      };
+      const bool is_explained = call.outcome == Outcome::corrupt
+                                    ? std::ranges::any_of(periods_, is_absent_during_call)
+                                    : has_damaged_cause(call, precedence, timeline);
+      if (!is_explained) observations_.push_back(call);
     }
   }
   return std::nullopt;
+}
+
+bool RegisterChecker::has_exposed_value(Timestamp time, const Timeline& timeline) const {
+  return has_forgotten_exposed_value_ || std::ranges::any_of(periods_, [&](const auto& entry) {
+           const Period& period = entry.second;
+           return period.is_value() && period.write.start <= time &&
+                  timeline.is_damage_possible(period.write, time);
+         });
 }
 
 bool RegisterChecker::has_damaged_cause(const Record& call, const Precedence& precedence,
@@ -435,6 +455,7 @@ void RegisterChecker::forget_superseded(Timestamp watermark, const Timeline& tim
         period.get_last_time() < (period.is_value() ? value_threshold : absence_threshold);
     if (is_forgotten && period.is_value() &&
         timeline.is_damage_possible(period.write, kMaxTimestamp)) {
+      has_forgotten_exposed_value_ = true;
       exposed_values_.push_back({period.write, precedence.find_supersession_time(period)});
     }
     return is_forgotten;

@@ -84,6 +84,8 @@ class RegisterChecker {
   [[nodiscard]] Finding check_zones() const;
   [[nodiscard]] std::optional<Violation> check_causes(const Timeline& timeline) const;
   [[nodiscard]] Finding check_consumers(RecordKind kind, Timestamp watermark) const;
+  // Whether a wild store may have reached any of the key's values before `time`.
+  [[nodiscard]] bool has_exposed_value(Timestamp time, const Timeline& timeline) const;
   [[nodiscard]] bool has_damaged_cause(const Record& call, const Precedence& precedence,
                                        const Timeline& timeline) const;
   [[nodiscard]] Timestamp find_overlap_start(Timestamp time) const;
@@ -100,6 +102,7 @@ class RegisterChecker {
   Timestamp retention_start_ = kMinTimestamp;
   std::uint64_t erase_count_ = 0;
   bool has_undecided_calls_ = false;
+  bool has_forgotten_exposed_value_ = false;
 };
 
 }  // namespace rackpool::torture

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "core/base/errors.h"
+#include "core/node/damaged_slots.h"
 #include "qualification/torture/checks/history_checker.h"
 #include "qualification/torture/load/bulk_load.h"
 #include "rackpool/page_cache.h"
@@ -57,7 +58,8 @@ class KeyAudit {
   }
 
  private:
-  // A damaged value is erased at once, so that the consistency check must find no problem.
+  // A damaged value is erased at once, or by the repair if its header is damaged. The consistency
+  // check must then find no problem.
   Status read_key(std::uint32_t key, std::vector<std::uint32_t>& present_keys) {
     constexpr std::size_t kMaxBulkOutputBytes = 512;
     const KeyName name(key);
@@ -78,7 +80,8 @@ class KeyAudit {
       session_.erase_value(key);
       return check_unfenced();
     }
-    return session_.get_session().erase(KeyName(key).get_key());
+    const Status status = session_.get_session().erase(KeyName(key).get_key());
+    return has_error(status, ErrorCode::corrupt) ? Status{} : status;
   }
 
   [[nodiscard]] Status check_unfenced() const {
@@ -109,6 +112,7 @@ class PoolAudit {
     std::array<std::vector<std::uint32_t>, kShardCount> present_keys;
     RACKPOOL_TRY(run_shards(
         [&](KeyAudit& audit, std::uint8_t shard) { return audit.read_keys(present_keys[shard]); }));
+    RACKPOOL_TRY(erase_damaged_slots(session_.get_session()));
     RACKPOOL_TRY(wait_for_pool([](const PoolStatus& status) {
       return std::ranges::all_of(status.nodes, [](const NodeStatus& node) {
         return node.state != NodeState::live || node.page_bytes == 0;

@@ -44,8 +44,6 @@ class Port {
   [[nodiscard]] std::uint64_t get_round_trip_bytes() const {
     return is_direct() ? 0 : link_->get_round_trip_bytes();
   }
-  // Whether a store through an invalid pointer in this process can reach the control words.
-  [[nodiscard]] virtual bool exposes_control_words() const { return false; }
   [[nodiscard]] virtual FabricCounters get_counters() const { return {}; }
 
   // A thread calls this before its first access. Later calls cost one comparison.
@@ -99,13 +97,14 @@ class Port {
   // Loads the 8 words of each of the `lines` into `words`, in no particular order.
   virtual void load_word_lines(std::span<const PoolOffset> lines,
                                std::span<std::uint64_t> words) = 0;
-  // The same, and then loads and returns the word at the start of `last_line`. A back end with a
-  // simulated cache takes one round trip for both.
-  [[nodiscard]] virtual std::uint64_t load_word_after_lines(std::span<const PoolOffset> lines,
-                                                            std::span<std::uint64_t> words,
-                                                            PoolOffset last_line) {
+  // The same, and then loads and returns the words of `last_line`. A back end with a simulated
+  // cache takes one round trip for both.
+  [[nodiscard]] virtual std::array<std::uint64_t, kWordsPerLine> load_line_after_lines(
+      std::span<const PoolOffset> lines, std::span<std::uint64_t> words, PoolOffset last_line) {
     load_word_lines(lines, words);
-    return load_word(last_line);
+    std::array<std::uint64_t, kWordsPerLine> last_words;
+    load_word_lines({&last_line, 1}, last_words);
+    return last_words;
   }
   // Announces loads and an atomic on `lines`. It has no effect on what any operation returns.
   virtual void prefetch_lines(std::span<const PoolOffset> /*lines*/) const {}

@@ -5,9 +5,9 @@
 // 1. A cleaner loads a segment's pins after it has seen every page unlinked. So if a lookup that
 //    began after `add_pins` finds a page, its segment is not retired until the pin is removed.
 // 2. Only an incarnation of a node changes that node's pins, and the fabric admits one at a time.
-// 3. While a node has a pin, its host word is not zero.
-// 4. Lost memory reads as unpinned, so each word has a replica on another page, and a pin in either
-//    counts. Release 0.2.0 uses only the first replica. See journal/bugs/lost-pin-page.md.
+// 3. A node's bits count only while its host word names a host, which it does before the first pin.
+// 4. Lost memory reads as pinned: a cleared bit is a pin, and a zero host word is kLostHostToken.
+//    Each host's next `release_pins` removes its node's excess. See journal/bugs/lost-pin-page.md.
 #pragma once
 
 #include <vector>
@@ -20,49 +20,45 @@ namespace rackpool {
 // Thread-safe. A pool without pins has no planes, so that nothing is loaded.
 class PinTable {
  public:
+  // Stands for any host. It is even, and the token of a host is odd.
+  static constexpr std::uint64_t kLostHostToken = ~std::uint64_t{1};
+
   PinTable(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
-  // A plane has a word for each segment, with a bit for each of a range of nodes. The planes from
-  // `pin_plane_count` to `get_stored_plane_count()` are the second replica.
-  [[nodiscard]] std::uint64_t get_stored_plane_count() const;
-  [[nodiscard]] PoolOffset get_word_offset(std::uint64_t plane, SegmentId segment) const;
-  // Returns the bits of the nodes in `word`, which was loaded from `offset`.
-  [[nodiscard]] std::uint64_t decode_word(PoolOffset offset, std::uint64_t word) const;
-  // Whether the planes of the second replica take entries of the load history, because the pool has
-  // no padding. Their words have 32 bits under a check, and the host words have no replica.
-  [[nodiscard]] bool uses_load_history() const {
-    return layout_.parameters.pin_plane_count != 0 && layout_.pin_replica_stride_bytes == 0;
+  // A plane has a word for each segment, with a bit for each of kNodesPerPinPlane nodes.
+  [[nodiscard]] PoolOffset get_word_offset(std::uint64_t plane, SegmentId segment) const {
+    return layout_.pin_planes +
+           (plane * round_up(layout_.geometry.segment_count, kWordsPerLine) + to_integer(segment)) *
+               kWordBytes;
   }
+  // Returns the bits of the nodes of `plane` whose pins count. Load it after the plane's words.
+  [[nodiscard]] std::uint64_t load_pinning_nodes(std::uint64_t plane) const;
   [[nodiscard]] bool can_pin(NodeId node) const {
     return layout_.parameters.pin_plane_count != 0 &&
            to_integer(node) < layout_.parameters.node_count;
   }
 
-  [[nodiscard]] std::uint64_t load_host_token(NodeId node) const;
+  // A host token is 0 for a node without pins.
+  [[nodiscard]] static std::uint64_t decode_host_word(std::uint64_t word) {
+    return word == 0 ? kLostHostToken : word == kNoPinHostWord ? 0 : word;
+  }
+  [[nodiscard]] std::uint64_t load_host_token(NodeId node) const {
+    return decode_host_word(port_.load_word(get_host_offset(node)));
+  }
   // Sets the host word of the port's own node.
   void store_host_token(std::uint64_t host_token) const;
 
   [[nodiscard]] bool is_pinned(SegmentId segment) const;
   [[nodiscard]] std::vector<SegmentId> list_pins(NodeId node) const;
-  // Returns those of `segments` that the port's own node has pinned in either replica, even if its
-  // host word is lost.
-  [[nodiscard]] std::vector<SegmentId> filter_own_pins(std::span<const SegmentId> segments) const;
-  // These two change the pins of the port's own node, usually in four round trips.
+  // These two change the pins of the port's own node, usually in two round trips.
   void add_pins(std::span<const SegmentId> segments) const { change_pins(segments, true); }
   void remove_pins(std::span<const SegmentId> segments) const { change_pins(segments, false); }
 
  private:
-  [[nodiscard]] std::uint64_t get_host_replica_count() const {
-    return layout_.pin_replica_stride_bytes == 0 ? 1 : 2;
+  [[nodiscard]] PoolOffset get_host_offset(NodeId node) const {
+    return layout_.pin_hosts + to_integer(node) * kWordBytes;
   }
-  [[nodiscard]] PoolOffset get_host_offset(NodeId node, std::uint64_t replica) const {
-    return layout_.pin_hosts + replica * layout_.pin_replica_stride_bytes +
-           to_integer(node) * kWordBytes;
-  }
-  [[nodiscard]] std::uint64_t encode_word(PoolOffset offset, std::uint64_t bits) const;
-  // Returns the plane and the mask of the node's bit in each replica.
-  [[nodiscard]] std::vector<std::pair<std::uint64_t, std::uint64_t>> locate_bits(NodeId node) const;
-  void change_pins(std::span<const SegmentId> segments, bool is_set) const;
+  void change_pins(std::span<const SegmentId> segments, bool is_pinned) const;
 
   Port& port_;
   const Layout& layout_;

@@ -67,7 +67,8 @@ struct SegmentSummary {
   std::uint64_t generation : 25;
 };
 
-// False for the 25 bits of a segment that release 0.1.0 opened, which another use may have too.
+// False if a restore, a migration or a loss of memory has zeroed the high bits. Another use of the
+// segment may then have the same generation.
 [[nodiscard]] constexpr bool is_unique_generation(std::uint64_t page_generation) {
   return page_generation >> 25 != 0;
 }
@@ -122,8 +123,7 @@ struct SegmentState : Segment {
   [[nodiscard]] SegmentSummary get_summary() const {
     return std::bit_cast<SegmentSummary>(words.summary);
   }
-  // Identifies one use of a page segment, with 64 random bits. The high ones are zero if a node of
-  // version 0.1 opened the segment.
+  // Identifies one use of a page segment, with 64 random bits.
   [[nodiscard]] std::uint64_t get_page_generation() const {
     return words.auxiliary ^ get_summary().generation;
   }

@@ -78,7 +78,7 @@ SegmentState SegmentTable::load_state(SegmentId id) {
 std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_t> groups) {
   std::vector<PoolOffset> lines;
   const PinTable pin_table(port_, layout_);
-  const std::uint64_t plane_count = pin_table.get_stored_plane_count();
+  const std::uint64_t plane_count = layout_.parameters.pin_plane_count;
   for (const std::uint64_t group : groups) {
     const SegmentId first{static_cast<std::uint32_t>(group * kWordsPerLine)};
     lines.push_back(layout_.geometry.get_permission_offset(first));
@@ -94,6 +94,7 @@ std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_
 
   std::vector<SegmentState> states;
   states.reserve(groups.size() * kWordsPerLine);
+  std::vector<std::optional<std::uint64_t>> pinning_nodes(plane_count);
   const std::uint64_t* permissions = words.data();
   for (const std::uint64_t group : groups) {
     const std::uint64_t* segment_words = permissions + kWordsPerLine;
@@ -108,8 +109,11 @@ std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_
       SegmentState& state = states.back();
       for (std::uint64_t plane = 0; plane < plane_count && state.get_kind() == ObjectKind::page;
            ++plane) {
-        state.is_pinned |= pin_table.decode_word(pin_table.get_word_offset(plane, state.id),
-                                                 pins[plane * kWordsPerLine + index]) != 0;
+        const std::uint64_t bits = ~pins[plane * kWordsPerLine + index];
+        if (bits == 0) continue;
+        std::optional<std::uint64_t>& nodes = pinning_nodes[plane];
+        if (!nodes) nodes = pin_table.load_pinning_nodes(plane);
+        state.is_pinned |= (bits & *nodes) != 0;
       }
     }
     permissions = pins + plane_count * kWordsPerLine;

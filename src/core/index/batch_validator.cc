@@ -1,12 +1,13 @@
 #include "core/index/batch_validator.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace rackpool {
 
-BatchValidator::BatchValidator(Port& port, const Layout& layout, std::span<const Lookup> lookups,
+BatchValidator::BatchValidator(Port& port, const Layout& layout, Runtime& runtime, std::span<const Lookup> lookups,
                                const TransactionTrace& first_pass)
-    : port_(port), layout_(layout), lookups_(lookups), previous_pass_(first_pass) {
+    : port_(port), layout_(layout), runtime_(runtime), lookups_(lookups), previous_pass_(first_pass) {
   update_stripes();
 }
 
@@ -20,6 +21,9 @@ bool BatchValidator::validate_pass(const TransactionTrace& pass) {
 bool BatchValidator::update_stripes() {
   const OverwriteStripes previous_stripes =
       std::exchange(stripes_, TransactionTable(port_, layout_).load_overwrite_stripes());
+  const auto [commit_count, overwrite_count] = previous_pass_.counts;
+  if (std::min({commit_count, overwrite_count, std::ranges::min(stripes_)}) < kMinChangeCount)
+    TransactionTable(port_, layout_).repair_counts(runtime_.get_random());
   const OverwriteStripes previous_digests = std::exchange(digests_, {});
   // A key that two passes miss may have had a value between them.
   const Version absent{0, ++pass_count_};
@@ -30,7 +34,7 @@ bool BatchValidator::update_stripes() {
         mix_bits(mix_bits(version.writer) + version.sequence);
   }
   for (std::size_t index = 0; index < stripes_.size(); ++index) {
-    if (stripes_[index] != previous_stripes[index] && digests_[index] != previous_digests[index])
+    if (may_have_risen(previous_stripes[index], stripes_[index]) && digests_[index] != previous_digests[index])
       return true;
   }
   return false;

@@ -19,10 +19,9 @@ namespace rackpool {
 // Applies the rules that need no stripes. `earlier_counts` were loaded before the pass began.
 [[nodiscard]] inline bool is_pass_valid(const TransactionTrace& pass, ChangeCounts earlier_counts,
                                         std::uint64_t previous_digest = 0) {
-  // A zero count may have risen and then lost its memory.
-  const bool has_commits =
-      pass.counts.commit_count != earlier_counts.commit_count || pass.counts.commit_count == 0;
-  const bool has_overwrites = pass.counts.overwrite_count != earlier_counts.overwrite_count;
+  const bool has_commits = may_have_risen(earlier_counts.commit_count, pass.counts.commit_count);
+  const bool has_overwrites =
+      may_have_risen(earlier_counts.overwrite_count, pass.counts.overwrite_count);
   if (RACKPOOL_MUTANT(skip_batch_confirmation)) return true;
   if (RACKPOOL_MUTANT(confirm_by_count_alone) && !has_commits) return true;
   return (!has_commits && !pass.pending_slot) ||
@@ -33,17 +32,19 @@ namespace rackpool {
 class BatchValidator {
  public:
   // `lookups` hold the results of `first_pass`, and later those of each repetition.
-  BatchValidator(Port& port, const Layout& layout, std::span<const Lookup> lookups,
+  BatchValidator(Port& port, const Layout& layout, Runtime& runtime, std::span<const Lookup> lookups,
                  const TransactionTrace& first_pass);
 
   [[nodiscard]] bool validate_pass(const TransactionTrace& pass);
 
  private:
-  // Returns whether a key that may have changed lies in a stripe that has risen.
+  // Returns whether a key that may have changed lies in a stripe that may have risen. It repairs
+  // the counts that have lost their memory.
   bool update_stripes();
 
   Port& port_;
   const Layout& layout_;
+  Runtime& runtime_;
   std::span<const Lookup> lookups_;
   TransactionTrace previous_pass_;
   std::uint64_t pass_count_ = 0;

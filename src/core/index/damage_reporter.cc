@@ -21,7 +21,7 @@ tl::unexpected<Error> DamageReporter::make_error(Slot slot) const {
   report(slot);
   return rackpool::make_error(
       ErrorCode::corrupt, concatenate("the object at pool offset ", to_integer(slot.get_offset()),
-                                      " is damaged; overwrite or erase its key"));
+                                      " is damaged; overwrite its key"));
 }
 
 }  // namespace rackpool

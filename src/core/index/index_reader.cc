@@ -12,13 +12,6 @@ namespace {
 // Up to this many bytes in a batch, one more copy costs less than a round trip over a network.
 constexpr std::size_t kMaxWholeBlockBytes = std::size_t{192} << 10;
 
-// Markers are tentative too.
-bool has_tentative_slot(PairWords words) {
-  std::uint64_t bits = 0;
-  for (const std::uint64_t word : words) bits |= word;
-  return Slot(bits).is_tentative();
-}
-
 // Such a block is loaded whole, and gets a stamp.
 bool is_small(Slot slot) { return slot.get_size_class() <= get_size_class(kMaxSmallBlockBytes); }
 
@@ -218,9 +211,9 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   }
   if (!damaged_slot.is_empty()) {
     record_failure({&lookup, batch.kind, damaged_slot}, ErrorCode::corrupt);
-  } else if (may_be_lost(port_, layout_, probe, words)) {
-    const bool is_in_first = is_bucket_damaged(port_, layout_, probe.buckets.lines[0],
-                                               words.first<kWordsPerLine>(), 0xff);
+  } else if (may_be_lost(layout_, probe, words)) {
+    const bool is_in_first =
+        is_bucket_damaged(layout_, probe.buckets.lines[0], words.first<kWordsPerLine>());
     record_failure({&lookup, batch.kind, {}, probe.buckets.lines[is_in_first ? 0 : 1]},
                    ErrorCode::corrupt);
   } else {
@@ -244,9 +237,8 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   Lookup& lookup = batch.lookups[lookup_index];
   const PoolOffset* const lines = &lines_[2 * lookup_index];
   if (is_valid_key(batch.kind, lookup.key) &&
-      has_valid_checksum(layout_, lines[0], words.first<kWordsPerLine>()) &&
-      has_valid_checksum(layout_, lines[1], words.last<kWordsPerLine>()) &&
-      !has_tentative_slot(words)) [[likely]] {
+      is_settled_bucket(layout_, lines[0], words.first<kWordsPerLine>()) &&
+      is_settled_bucket(layout_, lines[1], words.last<kWordsPerLine>())) [[likely]] {
     // Assigning an error costs as much as the rest of a miss.
     if (!has_error(lookup.result, ErrorCode::not_found))
       lookup.result = make_error(ErrorCode::not_found);
@@ -271,8 +263,9 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   }
   are_counts_current_ = batch.needs_counts && !port_.is_direct();
   if (are_counts_current_) {
-    trace_.counts = std::bit_cast<ChangeCounts>(port_.load_word_after_lines(
-        lines, words, TransactionTable(port_, layout_).get_counts_offset()));
+    const std::array counts = port_.load_line_after_lines(
+        lines, words, TransactionTable(port_, layout_).get_counts_offset());
+    trace_.counts = {counts[0], counts[1]};
   } else {
     port_.load_word_lines(lines, words);
   }

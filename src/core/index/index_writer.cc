@@ -20,7 +20,7 @@ struct BucketOccupancy {
       const std::size_t position = bucket * kWordsPerLine + index;
       const Slot slot(words[position]);
       empty |=
-          std::uint32_t{is_free_slot(layout, buckets.get_slot_offset(position), slot.get_word())}
+          std::uint32_t{slot.get_word() == layout.get_empty_word(buckets.get_slot_offset(position))}
           << position;
       if (slot.get_kind() == ObjectKind::page && slot.is_committed() && slot.is_in_bounds(layout))
         pages |= 1U << position;
@@ -57,7 +57,6 @@ void IndexWriter::grow_scratch(std::size_t commit_count) {
   loads_.resize(count);
   prefixes_.reserve(kMaxPrefixBytes * count);
   transaction_.reserve_scratch(count);
-  checksums_.reserve_scratch(count);
   reserved_count_ = count;
 }
 
@@ -107,10 +106,8 @@ void IndexWriter::reload_buckets() {
   port_.load_word_lines({lines_.data(), 2 * count}, {words_.data(), kPairSlotCount * count});
 }
 
-std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& probe,
-                                                               PoolOffset offset, Slot slot) {
+std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& probe, Slot slot) {
   budget_.start_timer();
-  bool is_slot_damaged = !slot.is_destroyed();
   if (slot.is_in_bounds(layout_)) {
     const Bytes prefix = load_prefix(port_, slot, prefix_);
     if (const auto header = match_object(probe, slot, prefix)) {
@@ -118,11 +115,8 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
                       header->is_atomic != 0};
     }
     if (identify_object(layout_, slot, prefix)) return std::nullopt;
-    is_slot_damaged = parse_key(layout_, ObjectKind::value, slot.get_offset(), prefix) ||
-                      parse_key(layout_, ObjectKind::page, slot.get_offset(), prefix);
   }
   record_damage(slot);
-  if (is_slot_damaged && may_hide_value(port_, layout_, offset, slot)) return std::nullopt;
   return Occupant{};
 }
 
@@ -141,11 +135,18 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
   }
   attempt.version = kAbsent;
   attempt.replaces_atomic_version = false;
+  attempt.destroyed_positions = 0;
   for (std::uint32_t matches = attempt.matches; matches != 0; matches &= matches - 1) {
     const auto position = static_cast<std::size_t>(std::countr_zero(matches));
     const std::optional<Occupant> occupant =
-        examine_slot(probe, attempt.get_slot_offset(position), Slot(attempt.pair_words[position]));
+        examine_slot(probe, Slot(attempt.pair_words[position]));
     if (!occupant) continue;
+    // It may be the only trace of another key's value.
+    if (!occupant->version && probe.get_kind() == ObjectKind::value) {
+      attempt.destroyed_positions |= 1U << position;
+      attempt.replaces_atomic_version = true;
+      continue;
+    }
     attempt.position = position;
     attempt.version = occupant->version;
     attempt.replaces_atomic_version = occupant->is_atomic;
@@ -153,17 +154,9 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
   }
 }
 
-// A transaction plans all its keys in one attempt, so it spreads their verification over several.
-std::optional<Outcome> IndexWriter::verify_buckets(const Attempt& attempt, bool is_atomic) {
-  Commit& commit = *attempt.commit;
-  const std::uint64_t digest =
-      is_atomic ? hash_bytes(std::as_bytes(attempt.get_words())) ^ commit.object.get_word() : 0;
-  if (is_atomic && commit.verified_digest == digest) return std::nullopt;
-  if (is_atomic && budget_.is_exhausted()) return Outcome::retry;
-  budget_.start_timer();
-  if (may_be_lost(port_, layout_, commit.probe, attempt.get_words())) return Outcome::lost;
-  commit.verified_digest = digest;
-  return std::nullopt;
+bool IndexWriter::is_key_lost(const Attempt& attempt) const {
+  return attempt.destroyed_positions != 0 ||
+         may_be_lost(layout_, attempt.commit->probe, attempt.get_words());
 }
 
 [[gnu::always_inline]] inline Outcome IndexWriter::plan_change(Attempt& attempt, bool may_abort,
@@ -187,20 +180,13 @@ std::optional<Outcome> IndexWriter::verify_buckets(const Attempt& attempt, bool 
 
   const bool is_erase = commit.object.is_empty();
   if (attempt.is_insert() && (is_erase || commit.expected)) {
-    if (const auto outcome = verify_buckets(attempt, is_atomic)) return *outcome;
+    if (is_key_lost(attempt)) return Outcome::lost;
     if (is_erase) return Outcome::not_found;
   }
   if (commit.expected && commit.expected != attempt.version) {
     return attempt.version || commit.expected == kAbsent ? Outcome::conflict : Outcome::corrupt;
   }
-  if (attempt.is_insert()) return plan_insert(attempt, is_atomic);
-  // A second slot of the key has replaced that of another, and would also undo the erase.
-  if (is_erase && attempt.version && !std::has_single_bit(attempt.matches) &&
-      has_invalid_reference(port_, layout_, attempt.get_slot_offset(attempt.position),
-                            Slot(words[attempt.position]))) {
-    return Outcome::lost;
-  }
-  return Outcome::planned;
+  return attempt.is_insert() ? plan_insert(attempt, is_atomic) : Outcome::planned;
 }
 
 [[gnu::always_inline]] inline void IndexWriter::plan_changes(bool may_abort, bool is_atomic) {
@@ -221,15 +207,11 @@ std::optional<Outcome> IndexWriter::verify_buckets(const Attempt& attempt, bool 
     commit.outcome = Outcome::retry;
     if (attempt.replaces_atomic_version) overwritten_hashes_.push_back(commit.probe.hash);
     const PoolOffset offset = commit.probe.buckets.get_slot_offset(attempt.position);
-    Slot word =
-        commit.object.is_empty() ? Slot(layout_.index.get_cleared_word(offset)) : commit.object;
+    Slot word = commit.object.is_empty() ? Slot(layout_.get_empty_word(offset)) : commit.object;
     if (attempt.is_insert() && !is_atomic) word = word.to_tentative();
     if (Attempt& kept = attempts_[changes_.size()]; &kept != &attempt) kept = attempt;
-    WordOperation& change = changes_.emplace_back();
-    change.kind = WordOperation::Kind::compare_exchange;
-    change.offset = offset;
-    change.operand = word.get_word();
-    change.expected = attempt.pair_words[attempt.position];
+    changes_.push_back({WordOperation::Kind::compare_exchange, offset, word.get_word(),
+                        attempt.pair_words[attempt.position]});
   }
   attempts_.resize(changes_.size());
 }
@@ -246,7 +228,7 @@ void IndexWriter::check_conditions(std::span<Commit* const> commits) {
     // A key that seems absent may be behind a marker, or lost.
     if (attempt.is_insert() &&
         (match_tag(attempt.get_words(), commit.probe.tag | Slot::kTentativeTag) != 0 ||
-         verify_buckets(attempt, /*is_atomic=*/false)))
+         is_key_lost(attempt)))
       continue;
     commit.outcome = Outcome::conflict;
   }
@@ -272,7 +254,6 @@ void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_ab
     } else if (change.result == change.expected) {
       commit.outcome = Outcome::committed;
       commit.unlinked = Slot(change.expected);
-      if (commit.object.is_empty()) checksums_.add_change(change.offset, commit.unlinked);
     } else {
       commit.outcome = get_lost_race_outcome(attempt, Slot(change.result));
     }
@@ -281,7 +262,6 @@ void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_ab
     attempts_.resize(insert_count);
     finish_inserts();
   }
-  checksums_.apply_changes();
 }
 
 // The markers of inserts take the place of their tentative slots.
@@ -314,14 +294,9 @@ Outcome IndexWriter::try_commit_transaction(std::span<Commit* const> commits, bo
     return outcome == Transaction::Outcome::aborted ? Outcome::retry : Outcome::unknown;
   }
   for (std::size_t index = 0; index < commits.size(); ++index) {
-    Commit& commit = *commits[index];
-    if (const Slot previous(changes_[index].expected); previous.is_empty()) {
-      checksums_.add_change(changes_[index].offset, commit.object);
-    } else {
-      commit.unlinked = previous;
-    }
+    if (const Slot previous(changes_[index].expected); !previous.is_empty())
+      commits[index]->unlinked = previous;
   }
-  checksums_.apply_changes();
   return Outcome::committed;
 }
 
@@ -335,8 +310,7 @@ Outcome IndexWriter::get_lost_race_outcome(const Attempt& attempt, Slot winner) 
       winner.get_tag() != commit.probe.tag || !attempt.version || budget_.is_exhausted()) {
     return Outcome::retry;
   }
-  std::optional<Occupant> occupant =
-      examine_slot(commit.probe, attempt.get_slot_offset(attempt.position), winner);
+  std::optional<Occupant> occupant = examine_slot(commit.probe, winner);
   if (!occupant || !occupant->version) return Outcome::retry;
   if (RACKPOOL_MUTANT(supersede_by_conditional_write)) occupant->is_unconditional = true;
   if (RACKPOOL_MUTANT(supersede_by_evacuation)) occupant->version = kAbsent;
@@ -345,13 +319,12 @@ Outcome IndexWriter::get_lost_race_outcome(const Attempt& attempt, Slot winner) 
   return Outcome::superseded;
 }
 
-void IndexWriter::mask_stray_slots(const Attempt& attempt) {
+void IndexWriter::mask_malformed_slots(const Attempt& attempt) {
   const std::uint32_t tag = attempt.commit->probe.tag | Slot::kTentativeTag;
   for (auto matches = match_tag(attempt.get_words(), tag); matches != 0; matches &= matches - 1) {
     const int position = std::countr_zero(matches);
     const Slot slot(attempt.pair_words[position]);
-    if (!slot.is_marker() && slot != attempt.commit->object.to_tentative() &&
-        is_stray_tentative_slot(port_, layout_, attempt.get_slot_offset(position), slot))
+    if (!slot.is_marker() && !slot.is_in_bounds(layout_))
       attempt.pair_words[position] = kLostSlot.get_word();
   }
 }
@@ -359,7 +332,18 @@ void IndexWriter::mask_stray_slots(const Attempt& attempt) {
 Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
   const Probe& probe = attempt.commit->probe;
   const PairWords words = attempt.get_words();
-  mask_stray_slots(attempt);
+  // The damaged block may be this key's, and another node may still cache it intact. No reader may
+  // find it once the key has a new slot.
+  for (auto positions = attempt.destroyed_positions; positions != 0; positions &= positions - 1) {
+    const int position = std::countr_zero(positions);
+    const Slot slot(words[position]);
+    if (!slot.is_in_bounds(layout_)) continue;
+    if (port_.compare_exchange(attempt.get_slot_offset(position), slot.get_word(),
+                               slot.to_destroyed().get_word()) == slot.get_word())
+      attempt.commit->unlinked = slot;
+    return Outcome::retry;
+  }
+  mask_malformed_slots(attempt);
   const auto is_conflicting_insert = [&](std::uint64_t word) {
     return Slot(word).get_tag() == probe.tag;
   };
@@ -382,13 +366,10 @@ Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
 
   const bool is_admitted = !is_value || quota_.admit_insert(probe, attempt.commit->object);
   if (!is_admitted || bucket.count_usable() == 0) {
-    if (const auto outcome = verify_buckets(attempt, is_atomic)) return *outcome;
+    if (is_key_lost(attempt)) return Outcome::lost;
     return is_admitted ? Outcome::index_full : Outcome::over_quota;
   }
-  if (bucket.empty == 0) {
-    const std::optional<Outcome> outcome = displace_page(attempt, bucket.pages, is_atomic);
-    return outcome ? *outcome : plan_insert(attempt, is_atomic);
-  }
+  if (bucket.empty == 0) return displace_page(attempt, bucket.pages, is_atomic);
   attempt.position = std::countr_zero(bucket.empty);
   return Outcome::planned;
 }
@@ -399,9 +380,8 @@ void IndexWriter::finish_inserts() {
   for (const Attempt& attempt : attempts_) {
     const Slot object = attempt.commit->object;
     const PoolOffset offset = attempt.get_slot_offset(attempt.position);
-    const std::uint64_t word = has_conflicting_insert(attempt)
-                                   ? layout_.index.get_cleared_word(offset)
-                                   : object.get_word();
+    const std::uint64_t word =
+        has_conflicting_insert(attempt) ? layout_.get_empty_word(offset) : object.get_word();
     changes_.push_back(
         {WordOperation::Kind::compare_exchange, offset, word, object.to_tentative().get_word()});
   }
@@ -411,9 +391,7 @@ void IndexWriter::finish_inserts() {
     Commit& commit = *attempts_[index].commit;
     if (change.operand != commit.object.get_word()) continue;
     if (change.result == kAllOnes) commit.outcome = Outcome::unknown;
-    if (change.result != change.expected) continue;
-    commit.outcome = Outcome::committed;
-    checksums_.add_change(change.offset, commit.object);
+    if (change.result == change.expected) commit.outcome = Outcome::committed;
   }
 }
 
@@ -422,10 +400,11 @@ bool IndexWriter::has_conflicting_insert(const Attempt& attempt) {
   const auto is_conflicting_insert = [&](std::uint64_t word) {
     return Slot(word).get_tag() == probe.tag;
   };
-  const auto is_same_key = [&](PoolOffset offset, std::uint64_t word) {
-    if (insert_conflict_count_ < kMaxInsertConflictCount &&
-        !examine_slot(probe, offset, Slot(word)))
-      return false;
+  const auto is_same_key = [&](PoolOffset, std::uint64_t word) {
+    if (insert_conflict_count_ < kMaxInsertConflictCount) {
+      const std::optional<Occupant> occupant = examine_slot(probe, Slot(word));
+      if (!occupant || (!occupant->version && probe.get_kind() == ObjectKind::value)) return false;
+    }
     ++insert_conflict_count_;
     return true;
   };
@@ -437,20 +416,13 @@ bool IndexWriter::has_conflicting_insert(const Attempt& attempt) {
     if (RACKPOOL_MUTANT(insert_beside_marker)) return 0;
     return TransactionTable(port_, layout_).settle_slot(offset, Slot(word)).get_word();
   };
-  mask_stray_slots(attempt);
+  mask_malformed_slots(attempt);
   return has_committed_insert(probe.buckets, attempt.get_words(), attempt.position,
                               is_conflicting_insert, is_same_key, clear_insert);
 }
 
 // Inserts of pages would refill the slots that a transaction emptied in earlier attempts.
-std::optional<Outcome> IndexWriter::displace_page(Attempt& attempt, std::uint32_t page_positions,
-                                                  bool is_atomic) {
-  bool is_verified = false;
-  if (is_atomic) {
-    const std::optional<Outcome> outcome = verify_buckets(attempt, is_atomic);
-    if (outcome == Outcome::retry) return outcome;
-    is_verified = !outcome;
-  }
+Outcome IndexWriter::displace_page(Attempt& attempt, std::uint32_t page_positions, bool is_atomic) {
   for (auto skipped = runtime_.get_random() % std::popcount(page_positions); skipped > 0;
        --skipped) {
     page_positions &= page_positions - 1;
@@ -458,22 +430,15 @@ std::optional<Outcome> IndexWriter::displace_page(Attempt& attempt, std::uint32_
   const auto position = static_cast<std::size_t>(std::countr_zero(page_positions));
   const std::uint64_t page = attempt.pair_words[position];
   const PoolOffset slot = attempt.get_slot_offset(position);
-  // A stray store may have given a value's slot the form of a page's.
-  if (!is_verified && may_hide_value(port_, layout_, slot, Slot(page)) &&
-      has_invalid_reference(port_, layout_, slot, Slot(page))) {
-    attempt.pair_words[position] = kLostSlot.get_word();
-    return std::nullopt;
-  }
   RACKPOOL_EVENT(page_displaced);
-  const std::uint64_t cleared_word = layout_.index.get_cleared_word(slot);
+  const std::uint64_t empty_word = layout_.get_empty_word(slot);
   if (is_atomic) {
-    evictions_.push_back({WordOperation::Kind::compare_exchange, slot, cleared_word, page});
+    evictions_.push_back({WordOperation::Kind::compare_exchange, slot, empty_word, page});
     attempt.position = position;
-    attempt.pair_words[position] = cleared_word;
+    attempt.pair_words[position] = empty_word;
     return Outcome::planned;
   }
-  if (port_.compare_exchange(slot, page, cleared_word) == page)
-    attempt.commit->unlinked = Slot(page);
+  if (port_.compare_exchange(slot, page, empty_word) == page) attempt.commit->unlinked = Slot(page);
   return Outcome::retry;
 }
 

@@ -29,7 +29,7 @@ struct Commit {
     conflict,
     // The condition cannot be evaluated, because the current version is damaged.
     corrupt,
-    // The key is absent, but its buckets are damaged, so it may have had a value.
+    // The key is absent, but its buckets have a damaged slot, so it may have had a value.
     lost,
     not_found,
     index_full,
@@ -47,9 +47,6 @@ struct Commit {
   // whatever its outcome, or empty.
   Outcome outcome = Outcome::retry;
   Slot unlinked;
-  // For a transaction: a hash of `object` and of the key's buckets, as an earlier attempt has found
-  // them undamaged.
-  std::uint64_t verified_digest = 0;
 };
 
 // Call it inside a read section. Any outcome but `committed` is valid only if `is_attached`
@@ -65,7 +62,6 @@ class IndexWriter {
         damage_(damage),
         quota_(quota),
         transaction_(port, layout, runtime),
-        checksums_(port, layout),
         budget_(port, layout, runtime) {}
 
   // Both are called outside the read section: the first before attempts at `commit_count` commits,
@@ -104,6 +100,8 @@ class IndexWriter {
     std::size_t position;
     std::optional<Version> version;
     bool replaces_atomic_version;
+    // For an insert: those of `matches` that belong to a value whose key is unreadable.
+    std::uint32_t destroyed_positions;
 
     [[nodiscard]] PoolOffset get_slot_offset(std::size_t slot_position) const {
       return commit->probe.buckets.get_slot_offset(slot_position);
@@ -112,8 +110,8 @@ class IndexWriter {
     [[nodiscard]] bool is_insert() const { return version == kAbsent; }
   };
 
-  // The object of a key. One whose key is too damaged to read counts as the key whose fingerprint
-  // it has, so that it can be overwritten or erased; it then has no version.
+  // The object of a key, or one whose key is too damaged to read, which has no version. Such a page
+  // counts as the key whose fingerprint it has, and is replaced. Such a value is left alone.
   struct Occupant {
     std::optional<Version> version;
     bool is_unconditional = false;
@@ -130,17 +128,15 @@ class IndexWriter {
   // With the outcome `planned`, both set `attempt.position`.
   Commit::Outcome plan_change(Attempt& attempt, bool may_abort, bool is_atomic);
   Commit::Outcome plan_insert(Attempt& attempt, bool is_atomic);
-  // For a key that its buckets lack. Returns `lost` if they are damaged, `retry` if the section has
-  // no time left to verify them, and otherwise nothing.
-  std::optional<Commit::Outcome> verify_buckets(const Attempt& attempt, bool is_atomic);
+  // For a key that its buckets lack: whether it may have had a slot that is damaged.
+  [[nodiscard]] bool is_key_lost(const Attempt& attempt) const;
   void find_occupant(Attempt& attempt);
-  std::optional<Occupant> examine_slot(const Probe& probe, PoolOffset offset, Slot slot);
-  // Replaces the stray tentative slots of the key's fingerprint with kLostSlot in the loaded words.
-  void mask_stray_slots(const Attempt& attempt);
+  std::optional<Occupant> examine_slot(const Probe& probe, Slot slot);
+  // Replaces the malformed tentative slots of the key's fingerprint with kLostSlot in the loaded
+  // words, so that they are not cleared.
+  void mask_malformed_slots(const Attempt& attempt);
   // Empties one of the slots in `page_positions`, or leaves that to the transaction if `is_atomic`.
-  // Returns nothing, and masks the slot, if the one that it chose holds no valid page.
-  std::optional<Commit::Outcome> displace_page(Attempt& attempt, std::uint32_t page_positions,
-                                               bool is_atomic);
+  Commit::Outcome displace_page(Attempt& attempt, std::uint32_t page_positions, bool is_atomic);
 
   Commit::Outcome get_lost_race_outcome(const Attempt& attempt, Slot winner);
   // Completes the inserts in `attempts_`, whose tentative slots are written.
@@ -158,7 +154,6 @@ class IndexWriter {
   const DamageReporter& damage_;
   IndexQuota& quota_;
   Transaction transaction_;
-  ChecksumUpdater checksums_;
   SectionBudget budget_;
 
   // Scratch for one call.

@@ -36,7 +36,7 @@ template <typename ConflictPredicate>
       if (port.load_word(slot) != word) return true;
     }
     RACKPOOL_EVENT(stalled_insert_cleared);
-    static_cast<void>(port.compare_exchange(slot, word, table.get_cleared_word(slot)));
+    static_cast<void>(port.compare_exchange(slot, word, table.get_empty_word(slot)));
     return true;
   }
   return false;
@@ -46,7 +46,7 @@ template <typename ConflictPredicate>
 [[nodiscard]] inline std::uint64_t clear_tentative_word(Port& port, const BucketArray& table,
                                                         PoolOffset offset, std::uint64_t word) {
   RACKPOOL_EVENT(tentative_insert_cleared);
-  const std::uint64_t seen = port.compare_exchange(offset, word, table.get_cleared_word(offset));
+  const std::uint64_t seen = port.compare_exchange(offset, word, table.get_empty_word(offset));
   if (RACKPOOL_MUTANT(ignore_failed_clear)) return 0;
   return seen == word ? 0 : seen;
 }

@@ -13,15 +13,21 @@
 
 namespace rackpool {
 
-// One word, so that a batch of lookups loads both counts at once.
+// They share a line, so that a batch of lookups loads both at once.
 struct ChangeCounts {
   // Rises after a transaction has placed its markers, and before it commits.
-  std::uint32_t commit_count = 0;
+  std::uint64_t commit_count = 0;
   // Rises before a put or an erase replaces a version that a transaction has published.
-  std::uint32_t overwrite_count = 0;
+  std::uint64_t overwrite_count = 0;
 
   friend bool operator==(ChangeCounts, ChangeCounts) = default;
 };
+
+// Whether a change count may have risen between its loads `earlier` and `later`. One below
+// kMinChangeCount proves nothing until TransactionTable::repair_counts has raised it.
+[[nodiscard]] constexpr bool may_have_risen(std::uint64_t earlier, std::uint64_t later) {
+  return later != earlier || later < kMinChangeCount;
+}
 
 // Each stripe is an overwrite count of the keys whose hash selects it.
 using OverwriteStripes =

@@ -1,7 +1,6 @@
 #include "core/index/transaction_table.h"
 
 #include "core/base/errors.h"
-#include "core/index/bucket_check.h"
 #include "core/membership/lease_timing.h"
 #include "core/membership/replicated_counter.h"
 
@@ -113,13 +112,10 @@ Slot TransactionTable::resolve_slot(SectionStack& sections, PoolOffset offset, S
   return slot;
 }
 
-// A stray store that has the form of a marker may have hit the slot of another fingerprint.
 Slot TransactionTable::replace_marker(PoolOffset offset, Slot marker, const Entry& entry) const {
   RACKPOOL_EVENT(marker_settled);
-  const bool is_lost = !entry.is_valid && may_hide_value(port_, layout_, offset, entry.meaning);
-  const Slot replacement = is_lost ? kLostSlot : entry.meaning;
-  const Slot seen(port_.compare_exchange(offset, marker.get_word(), replacement.get_word()));
-  return seen == marker ? replacement : seen;
+  const Slot seen(port_.compare_exchange(offset, marker.get_word(), entry.meaning.get_word()));
+  return seen == marker ? entry.meaning : seen;
 }
 
 Slot TransactionTable::settle_slot(PoolOffset offset, Slot marker, bool may_abort) const {
@@ -140,6 +136,10 @@ Slot TransactionTable::settle_slot(PoolOffset offset, Slot marker, bool may_abor
     }
   }
   return slot;
+}
+
+bool TransactionTable::is_well_formed_marker(const Layout& layout, Slot marker) {
+  return decode_marker(marker).descriptor_index < get_descriptor_count(layout);
 }
 
 bool TransactionTable::is_damaged_marker(PoolOffset offset, Slot marker) const {
@@ -270,8 +270,24 @@ void TransactionTable::count_overwrites(std::span<const std::uint64_t> key_hashe
   const PoolOffset stripes = layout_.transactions + kStripesPosition;
   for (const std::uint64_t hash : key_hashes)
     additions.push_back({Kind::fetch_add, stripes + get_stripe_index(hash) * kWordBytes, 1});
-  additions.push_back({Kind::fetch_add, get_counts_offset(),
-                       std::bit_cast<std::uint64_t>(ChangeCounts{.overwrite_count = 1})});
+  additions.push_back(
+      {Kind::fetch_add, get_counts_offset() + offsetof(ChangeCounts, overwrite_count), 1});
+  port_.execute(additions);
+}
+
+void TransactionTable::repair_counts(std::uint64_t random) const {
+  ArenaVector<WordOperation> additions;
+  const auto add_if_lost = [&](PoolOffset offset, std::uint64_t count) {
+    if (count < kMinChangeCount)
+      additions.push_back({Kind::fetch_add, offset, kMinChangeCount + (random >> 8)});
+  };
+  const ChangeCounts counts = load_counts();
+  add_if_lost(get_counts_offset(), counts.commit_count);
+  add_if_lost(get_counts_offset() + offsetof(ChangeCounts, overwrite_count),
+              counts.overwrite_count);
+  const OverwriteStripes stripes = load_overwrite_stripes();
+  for (std::size_t index = 0; index < stripes.size(); ++index)
+    add_if_lost(layout_.transactions + kStripesPosition + index * kWordBytes, stripes[index]);
   port_.execute(additions);
 }
 
@@ -344,6 +360,16 @@ bool Transaction::try_claim() {
   return port_.compare_exchange(offset, expected, status_) == expected;
 }
 
+bool Transaction::is_serial_acknowledged(const LineWords& control_line) const {
+  for (std::size_t index = 1; index < control_line.size(); ++index) {
+    const PoolOffset offset = get_status_offset(layout_, descriptor_index_) + index * kWordBytes;
+    if (control_line[index] != 0 &&
+        port_.load_word(offset) == decode_status(status_).get_acknowledgement())
+      return true;
+  }
+  return false;
+}
+
 // The followers are loaded after the status. One that registers later has no need of that commit.
 bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent) {
   constexpr int kMaxAttemptCount = 4;
@@ -357,7 +383,15 @@ bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent) {
     port_.load_word_lines({{get_control_offset(layout_, 0)}}, control_line);
     was_paused_ = table.is_paused(control_line[0], epoch);
     if (was_paused_) return false;
-    if (!awaits_follower(control_line, is_urgent) && try_claim()) return true;
+    if (awaits_follower(control_line, is_urgent)) continue;
+    // Each follower has acknowledged a commit, and so no later serial number.
+    const bool was_committed = decode_status(status_).has_committed();
+    while (try_claim()) {
+      if (was_committed || !is_serial_acknowledged(control_line)) return true;
+      const std::uint64_t pending = std::exchange(status_, set_state(status_, State::free));
+      std::ignore =
+          port_.compare_exchange(get_status_offset(layout_, descriptor_index_), pending, status_);
+    }
   }
   // No rollback follows damage to a status word, so a crowded table is repaired here.
   table.recover_descriptors(descriptor_index_, descriptor_index_ + 1);
@@ -425,15 +459,11 @@ Transaction::Outcome Transaction::finish(std::span<const WordOperation> changes,
   Outcome outcome = Outcome::aborted;
   if (should_commit) {
     operations_ = {
-        {Kind::fetch_add, TransactionTable(port_, layout_).get_counts_offset(),
-         std::bit_cast<std::uint64_t>(ChangeCounts{.commit_count = 1})},
+        {Kind::fetch_add, TransactionTable(port_, layout_).get_counts_offset(), 1},
         {Kind::compare_exchange, status_offset, set_state(status_, State::committed), status_}};
     port_.execute(operations_);
     if (operations_[1].result == status_) outcome = Outcome::committed;
     if (operations_[1].result == kAllOnes) outcome = Outcome::unknown;
-    // A zero count may be lost memory, and must not rise to a value that a reader has cached.
-    if (std::bit_cast<ChangeCounts>(operations_[0].result).commit_count == 0)
-      port_.fetch_add(operations_[0].offset, runtime_.get_random() % (std::uint64_t{1} << 30));
   }
 
   const bool is_committed = outcome == Outcome::committed;

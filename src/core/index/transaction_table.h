@@ -51,6 +51,8 @@ class TransactionTable {
   // slot then holds. It takes at most four round trips.
   Slot settle_slot(PoolOffset offset, Slot marker,
                    bool may_abort = true) const;  // NOLINT(modernize-use-nodiscard)
+  // Whether `marker` names a descriptor that exists.
+  [[nodiscard]] static bool is_well_formed_marker(const Layout& layout, Slot marker);
   // Whether the slot at `offset` holds `marker` although no descriptor accounts for it.
   [[nodiscard]] bool is_damaged_marker(PoolOffset offset, Slot marker) const;
   // `changes` are executed compare-exchanges on index slots. Keeps only those that met a marker,
@@ -67,8 +69,13 @@ class TransactionTable {
 
   [[nodiscard]] PoolOffset get_counts_offset() const { return layout_.transactions; }
   [[nodiscard]] ChangeCounts load_counts() const {
-    return std::bit_cast<ChangeCounts>(port_.load_word(get_counts_offset()));
+    transaction_format::LineWords words;
+    port_.load_word_lines({{get_counts_offset()}}, words);
+    return {words[0], words[1]};
   }
+  // Raises each count and stripe that is below kMinChangeCount above it, by an amount that depends
+  // on `random`, so that it equals no count that a reader has loaded before the loss.
+  void repair_counts(std::uint64_t random) const;
   [[nodiscard]] OverwriteStripes load_overwrite_stripes() const;
   // Call it before a put or an erase replaces the atomic versions of the keys with `key_hashes`.
   void count_overwrites(std::span<const std::uint64_t> key_hashes) const;
@@ -136,6 +143,10 @@ class Transaction {
   // ended.
   [[nodiscard]] bool try_wrap_serial();
   [[nodiscard]] bool try_claim();
+  // Whether a follower's word already acknowledges the serial number of the claim, from before the
+  // number wrapped around. That follower would overlook the commit.
+  [[nodiscard]] bool is_serial_acknowledged(
+      const transaction_format::LineWords& control_line) const;
   [[nodiscard]] Slot make_marker(const WordOperation& change, std::size_t entry_index) const;
 
   Port& port_;

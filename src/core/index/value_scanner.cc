@@ -27,12 +27,10 @@ std::uint64_t get_first_bucket(const Layout& layout, std::uint64_t part_index,
 
 }  // namespace
 
-ValueScanner::ValueScanner(Port& port, const Layout& layout, Runtime& runtime,
-                           const ScanOptions& options)
+ValueScanner::ValueScanner(Port& port, const Layout& layout, const ScanOptions& options)
     : port_(port),
       layout_(layout),
       options_(options),
-      budget_(port, layout, runtime),
       next_bucket_(get_first_bucket(layout, options.part_index, options.part_count)),
       end_bucket_(get_first_bucket(layout, options.part_index + 1, options.part_count)) {
   // No step allocates inside its read section. Reserved memory costs nothing until it is used.
@@ -90,13 +88,9 @@ void ValueScanner::find_candidates() {
   std::size_t total_bytes = 0;
   std::size_t index = 0;
   std::size_t marker_count = 0;
-  // Otherwise only markers cost round trips, and `marker_count` bounds those.
-  const bool may_verify = port_.exposes_control_words();
-  budget_.reset_timer();
-  budget_.start_timer();
   while (index < words_.size() && candidates_.size() < kMaxStepObjectCount &&
-         total_bytes < kMaxStepBytes && (index == 0 || !may_verify || !budget_.is_exhausted())) {
-    bool is_damaged = is_bucket_damaged(port_, layout_, first_slot + index * kWordBytes,
+         total_bytes < kMaxStepBytes) {
+    bool is_damaged = is_bucket_damaged(layout_, first_slot + index * kWordBytes,
                                         BucketWords(&words_[index], kWordsPerLine));
     if (!resolve_markers(first_slot, index, marker_count)) break;
     for (const std::size_t end = index + kWordsPerLine; index < end; ++index) {

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "core/index/object_reader.h"
-#include "core/index/section_budget.h"
 #include "rackpool/session.h"
 
 namespace rackpool {
@@ -14,13 +13,17 @@ namespace rackpool {
 class ValueScanner {
  public:
   // `options` must be valid, and outlive the scanner.
-  ValueScanner(Port& port, const Layout& layout, Runtime& runtime, const ScanOptions& options);
+  ValueScanner(Port& port, const Layout& layout, const ScanOptions& options);
 
   [[nodiscard]] static Status check_options(const ScanOptions& options);
 
   [[nodiscard]] bool is_finished() const { return next_bucket_ == end_bucket_; }
+  // The first slot that the next call of `read_entries` reads.
+  [[nodiscard]] PoolOffset get_next_offset() const {
+    return layout_.index.get_bucket_offset(next_bucket_);
+  }
   // Returns the next entries, which are valid until the next call. It takes three round trips, and
-  // a bounded number more for markers and for buckets without a valid checksum. Call it inside a
+  // a bounded number more for markers. Call it inside a
   // read section, and check `is_attached` afterwards.
   [[nodiscard]] std::span<const ScanEntry> read_entries();
   // How many damaged buckets and objects were found that may belong to the selection.
@@ -49,7 +52,6 @@ class ValueScanner {
   Port& port_;
   const Layout& layout_;
   const ScanOptions& options_;
-  SectionBudget budget_;
   std::uint64_t next_bucket_;
   std::uint64_t end_bucket_;
   // Follows the index's occupancy, so that a step fills its budget and few buckets are loaded

@@ -113,16 +113,6 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
                      std::max<Duration>(deadline / (kMaxLagEpochs / 2), 10us), deadline / 8);
 }
 
-// Returns the padding that holds the lock names and, at its end, the replica of the pins. No word
-// shares a page with its replica.
-std::uint64_t compute_padding_bytes(const Layout& layout) {
-  const std::uint64_t pin_bytes =
-      layout.parameters.pin_plane_count * kWordBytes *
-      (kNodesPerPinPlane + round_up(layout.geometry.segment_count, kWordsPerLine));
-  const std::uint64_t name_bytes = layout.locks.bucket_count * kLineBytes;
-  return pin_bytes == 0 ? name_bytes : std::max(name_bytes + pin_bytes, kDevicePageBytes);
-}
-
 Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters) {
   Layout layout{.geometry = geometry, .parameters = parameters};
   PoolOffset next = geometry.get_control_offset();
@@ -150,22 +140,13 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.locks = reserve_buckets(parameters.lock_capacity);
   layout.load_locks = reserve_buckets(parameters.lock_capacity);
   layout.load_progress = reserve_bytes(layout.load_locks.bucket_count * kLineBytes);
+  layout.lock_names = reserve_bytes(layout.locks.bucket_count * kLineBytes);
   layout.recovery_words = reserve_bytes(geometry.port_count * kWordBytes);
+  layout.pin_hosts = reserve_bytes(parameters.pin_plane_count * kNodesPerPinPlane * kWordBytes);
   layout.transactions =
       reserve_bytes(geometry.port_count * kTransactionsPerPort * kTransactionBytes);
-  layout.pin_hosts = reserve_bytes(parameters.pin_plane_count * kNodesPerPinPlane * kWordBytes);
   layout.pin_planes = reserve_bytes(parameters.pin_plane_count *
                                     round_up(geometry.segment_count * kWordBytes, kLineBytes));
-  // A migrated pool keeps its larger control region, so that neither its index nor its segments
-  // move.
-  const std::uint64_t needed_bytes =
-      next - geometry.get_control_offset() + count_buckets(parameters.index_capacity) * kLineBytes;
-  const std::uint64_t padding_bytes =
-      geometry.control_bytes - std::min(needed_bytes, geometry.control_bytes);
-  if (padding_bytes >= layout.locks.bucket_count * kLineBytes) layout.lock_names = next;
-  if (parameters.pin_plane_count != 0 && padding_bytes >= compute_padding_bytes(layout))
-    layout.pin_replica_stride_bytes = compute_padding_bytes(layout);
-  reserve_bytes(padding_bytes);
   layout.index = reserve_buckets(parameters.index_capacity);
   layout.index.empty_word = parameters.empty_slot_word;
   layout.data_begin = geometry.get_segment_offset(SegmentId{0});
@@ -204,7 +185,9 @@ Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
         ErrorCode::invalid_argument,
         "a native pool simulates nothing, so it has no cache_mode or round_trip_latency");
   }
-  const PoolParameters parameters = choose_parameters(options, hash_seed, tuning);
+  PoolParameters parameters = choose_parameters(options, hash_seed, tuning);
+  parameters.initial_segment_count =
+      apply_default(tuning.initial_segment_count, options.pool_bytes / segment_bytes);
   Geometry geometry{
       .pool_id = pool_id,
       .port_count = std::uint64_t{options.node_count} + options.application_count,
@@ -215,9 +198,7 @@ Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
       .is_native = options.is_native ? 1U : 0U,
   };
   RACKPOOL_TRY(check_parameters(geometry, parameters));
-  const Layout unpadded_layout = compute_layout(geometry, parameters);
-  geometry.control_bytes = compute_control_bytes(unpadded_layout);
-  if (tuning.has_lock_names) geometry.control_bytes += compute_padding_bytes(unpadded_layout);
+  geometry.control_bytes = compute_control_bytes(compute_layout(geometry, parameters));
   std::memcpy(geometry.parameters.data(), &parameters, sizeof parameters);
   return geometry;
 }
@@ -237,8 +218,17 @@ Result<Layout> Layout::parse(const Geometry& geometry) {
 }
 
 std::vector<WordFill> Layout::list_initial_fills() const {
-  return {{index.offset, index.empty_word == 0 ? 0 : index.bucket_count * kLineBytes,
-           [buckets = index](PoolOffset slot) { return buckets.get_empty_word(slot); }}};
+  const auto make_fill = [](PoolOffset begin, PoolOffset end, std::uint64_t word) {
+    return WordFill{begin, end - begin, [word](PoolOffset) { return word; }};
+  };
+  // The first descriptor has the change counts, a line of followers, and the overwrite stripes.
+  return {
+      {index.offset, index.empty_word == 0 ? 0 : index.bucket_count * kLineBytes,
+       [buckets = index](PoolOffset slot) { return buckets.get_empty_word(slot); }},
+      make_fill(pin_hosts, transactions, kNoPinHostWord),
+      make_fill(transactions, transactions + kLineBytes, kMinChangeCount),
+      make_fill(transactions + 2 * kLineBytes, transactions + kTransactionBytes, kMinChangeCount),
+      make_fill(pin_planes, index.offset, kAllOnes)};
 }
 
 PoolOptions Layout::get_options() const {

@@ -26,6 +26,12 @@ inline constexpr std::uint64_t kTransactionBytes = 25 * kLineBytes;
 // combined with the slot's position. See journal/decisions/lost-index-memory.md.
 inline constexpr std::uint64_t kEmptySlotWord = 0x3fed'2c6b'a597;
 
+// The host word of a node without pins; see core/heap/pin_table.h.
+inline constexpr std::uint64_t kNoPinHostWord = 0x7473'6f68'206f'6e00;
+// Every change count of core/index/transaction_format.h starts here. A lower one has lost its
+// memory.
+inline constexpr std::uint64_t kMinChangeCount = std::uint64_t{1} << 48;
+
 // Stored as Geometry::parameters.
 struct PoolParameters {
   std::uint64_t node_count;
@@ -39,10 +45,12 @@ struct PoolParameters {
   Duration renew_deadline;
   Duration lease_duration;
   Duration tick_interval;
-  // BucketArray::empty_word of the index: kEmptySlotWord, 1 in format 2, or zero in a sparse pool.
+  // BucketArray::empty_word of the index.
   std::uint64_t empty_slot_word;
   // Zero unless hosts can map the pool's pages; see core/heap/pin_table.h.
   std::uint64_t pin_plane_count;
+  // What the pool was created with. A migration may have changed its segment count since.
+  std::uint64_t initial_segment_count;
 };
 
 // Counters that any node increments to notify all others. They share one line.
@@ -62,15 +70,17 @@ enum class Signal : std::uint64_t {
   count,
 };
 
-// Format settings that only tests and the conversion of format 2 change.
+// Format settings that only tests and the migration change.
 struct FormatTuning {
   std::uint64_t fingerprint_bits = 16;
+  // Zero lets a test leave a huge index unwritten, which then cannot detect lost memory.
   std::uint64_t empty_slot_word = kEmptySlotWord;
   // A native pool always has pins.
   bool has_pins = false;
   // Allocates no block of the pool file in advance, so that the pool may exceed its file system.
   bool is_sparse = false;
-  bool has_lock_names = true;
+  // Zero selects the pool's segment count.
+  std::uint64_t initial_segment_count = 0;
 };
 
 // Resolves the defaults of `options` and validates them.
@@ -84,16 +94,9 @@ struct BucketArray {
   std::uint64_t empty_word = 0;
 
   // Returns what `slot` holds while it is empty. Bits 17-36 depend on its position, unless
-  // `empty_word` is 0 or 1.
+  // `empty_word` is 0.
   [[nodiscard]] std::uint64_t get_empty_word(PoolOffset slot) const {
-    return empty_word ^ (empty_word > 1 ? get_position_bits(slot) : 0);
-  }
-  // Returns the word that empties an occupied `slot`. A bucket's last slot has then lost the
-  // checksum of core/index/bucket_check.h. It gets an arbitrary one, since zero would deny all
-  // values.
-  [[nodiscard]] std::uint64_t get_cleared_word(PoolOffset slot) const {
-    const bool has_checksum = empty_word > 1 && (to_integer(slot) + kWordBytes) % kLineBytes == 0;
-    return get_empty_word(slot) ^ (has_checksum ? 0x1a5c6 : 0);
+    return empty_word ^ (empty_word != 0 ? get_position_bits(slot) : 0);
   }
   [[nodiscard]] PoolOffset get_bucket_offset(std::uint64_t bucket) const {
     return offset + bucket * kLineBytes;
@@ -152,8 +155,7 @@ struct Layout {
   BucketArray locks;
   // Two words for each word of `locks`.
   PoolOffset lock_grants;
-  // One word for each word of `locks`, or offset 0 if the pool's control region lacks the space, as
-  // in one that release 0.2.0 created. That release takes these words for padding.
+  // One word for each word of `locks`.
   PoolOffset lock_names;
   BucketArray load_locks;
   // One progress counter for each word of `load_locks`.
@@ -162,12 +164,9 @@ struct Layout {
   PoolOffset recovery_words;
   // The descriptors of core/index/transaction_table.h.
   PoolOffset transactions;
-  // The words of core/heap/pin_table.h.
+  // The words of core/heap/pin_table.h. The two parts share no page.
   PoolOffset pin_hosts;
   PoolOffset pin_planes;
-  // The distance from each of those words to its replica behind `lock_names`, or 0 if the control
-  // region lacks the space.
-  std::uint64_t pin_replica_stride_bytes;
   BucketArray index;
   PoolOffset data_begin;
   PoolOffset data_end;

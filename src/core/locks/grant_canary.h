@@ -2,8 +2,8 @@
 // never zero: while no lock uses it, it holds a canary. No lock is granted in a line that lacks a
 // valid one; see lock_recovery.h.
 //
-// Bits 48-63 tell a valid canary from a pending one, bit 47 is set, and bits 36-46 distinguish two
-// recoveries. Bits 0-35 may name a revoked incarnation, whose grant release 0.2.0 ignores.
+// Bits 48-63 tell a valid canary from a pending one, bit 47 is set, and bits 0-46 distinguish two
+// recoveries.
 #pragma once
 
 #include "core/index/slot.h"

@@ -31,7 +31,7 @@ void set_missing_canaries(Port& port, const Layout& layout, Membership& membersh
           if (is_last_word_of_line(offset)) changes.push_back({kCompareExchange, offset});
         });
     const std::uint64_t extension = to_integer(membership.load_epoch()) + 1;
-    for (WordOperation& change : changes) change.operand = extension;
+    for (WordOperation& change : changes) change = {kCompareExchange, change.offset, extension, 0};
     port.execute(changes);
   }
 }
@@ -61,7 +61,7 @@ LockGrant::Outcome LockGrant::try_grant(std::uint64_t name_hash,
   const BucketPair buckets = BucketPair::select(layout_.locks, name_hash);
   const PoolOffset offset = get_grant_offset(layout_, entry_.slot);
   free_grant_ = get_free_grant(offset);
-  if (layout_.lock_names != PoolOffset{0}) name_ = encode_lock_name(entry_, name_hash);
+  name_ = encode_lock_name(entry_, name_hash);
   // The canaries are loaded both before and after the grants: a recovery may end, and memory may be
   // lost, between two of the loads.
   std::array<WordOperation, 3 + kPairSlotCount + kReplicaCount + 1> operations;
@@ -79,7 +79,7 @@ LockGrant::Outcome LockGrant::try_grant(std::uint64_t name_hash,
   // Each repetition follows the erasure of one grant, or finds another valid canary than expected.
   while (true) {
     own = {kCompareExchange, offset, entry_.word, free_grant_};
-    port_.execute(std::span(operations).first(operations.size() - (name_ == 0 ? 1 : 0)));
+    port_.execute(operations);
     if (!port_.confirm_round_trips()) return Outcome::detached;
     const bool has_canaries = std::ranges::none_of(
         std::span(operations).first<3 + kPairSlotCount>(), [](const WordOperation& operation) {
@@ -100,7 +100,7 @@ LockGrant::Outcome LockGrant::try_grant(std::uint64_t name_hash,
       std::ranges::copy(other_loads, loads.begin());
       return Outcome::granted;
     }
-    if (name_ != 0 && name.result == 0) std::ignore = port_.compare_exchange(name.offset, name_, 0);
+    if (name.result == 0) std::ignore = port_.compare_exchange(name.offset, name_, 0);
     if (is_written) std::ignore = port_.compare_exchange(offset, entry_.word, free_grant_);
     if (!has_canaries) return Outcome::canary_missing;
     if (conflict.word == 0) {
@@ -115,7 +115,7 @@ LockGrant::Outcome LockGrant::try_grant(std::uint64_t name_hash,
 
 // A revoked holder may have left its name. Without a name, the lock only excludes more acquirers.
 void LockGrant::store_name(const WordOperation& store) {
-  if (name_ != 0 && store.result != 0)
+  if (store.result != 0)
     std::ignore = port_.compare_exchange(store.offset, store.result, name_);
 }
 
@@ -185,8 +185,7 @@ bool LockGrant::release() {
     operations.push_back(
         {kCompareExchange, get_extension_offset(layout_, entry_.slot), no_extension, extension_});
   }
-  if (name_ != 0)
-    operations.push_back({kCompareExchange, get_lock_name_offset(layout_, entry_.slot), 0, name_});
+  operations.push_back({kCompareExchange, get_lock_name_offset(layout_, entry_.slot), 0, name_});
   operations.push_back(
       {kCompareExchange, get_grant_offset(layout_, entry_.slot), free_grant_, entry_.word});
   operations.push_back({kCompareExchange, entry_.slot, 0, entry_.word});

@@ -62,7 +62,7 @@ class LockGrant {
   std::uint64_t extension_ = 0;
   // What the grant replaces.
   std::uint64_t free_grant_ = 0;
-  // The word in Layout::lock_names, or zero if the pool has none.
+  // The word in Layout::lock_names.
   std::uint64_t name_ = 0;
 };
 

@@ -58,7 +58,8 @@ void LockRecovery::restore_locks(std::uint64_t loss_signal) {
       if (store.result == store.expected) lost_offset = store.offset;
       return store.result == store.expected || store.result == store.operand;
     });
-    for (WordOperation& store : stores) store.expected = store.result;
+    for (WordOperation& store : stores)
+      store = {kCompareExchange, store.offset, store.operand, store.result};
   }
   if (lost_offset) membership_.report_damage(ControlWord::lock_word, *lost_offset);
 }
@@ -98,12 +99,9 @@ void LockRecovery::advance_recovery() {
 bool LockRecovery::mark_pending() {
   const BucketArray part{layout_.lock_grants + next_bucket_ * kLineBytes,
                          std::min(kPartBucketCount, layout_.locks.bucket_count - next_bucket_)};
-  const std::uint64_t incarnation = to_integer(port_.get_incarnation());
-  const std::uint64_t predecessor =
-      incarnation >= 2 * kMaxNodeCount ? incarnation - kMaxNodeCount : 0;
   const std::uint64_t pending =
-      kPendingCanary | predecessor |
-      (mix_bits(to_integer(membership_.load_epoch())) << kIncarnationBits & ~kCanaryTypeMask);
+      kPendingCanary |
+      (mix_bits(to_integer(membership_.load_epoch())) & ~kCanaryTypeMask);
   std::vector<WordOperation> changes;
   scan_buckets(port_, part, is_canary_missing, [&](PoolOffset offset, std::uint64_t) {
     if (is_last_word_of_line(offset)) changes.push_back({kCompareExchange, offset, pending, 0});
@@ -113,7 +111,7 @@ bool LockRecovery::mark_pending() {
     if (!is_canary_missing(change.result)) continue;
     const std::uint64_t word = change.result == 0 ? pending : change.result;
     validations_.push_back(
-        {kCompareExchange, change.offset, kValidCanary | (word & kIncarnationMask), word});
+        {kCompareExchange, change.offset, kValidCanary, word});
   }
   next_bucket_ = (next_bucket_ + part.bucket_count) % layout_.locks.bucket_count;
   return next_bucket_ == 0;

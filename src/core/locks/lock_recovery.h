@@ -2,8 +2,7 @@
 //
 // An acquirer that misses a canary makes all missing ones pending, and raises Signal::lock_loss.
 // Each node's agent then stores the words of its locks again. The acquirer makes the canaries valid
-// once every unrevoked node has done so, and the extensions of the revoked ones have ended. A pool
-// of release 0.2.0 or older gets its canaries in the same way. See
+// once every unrevoked node has done so, and the extensions of the revoked ones have ended. See
 // journal/bugs/lost-lock-memory.md.
 #pragma once
 

@@ -56,8 +56,7 @@ bool are_all_port_words_lost(const WordExecutor& execute, const Layout& layout) 
   const std::size_t epoch_index = loads.size();
   std::ranges::copy(ReplicatedCounter(layout, layout.epoch).make_loads(),
                     std::back_inserter(loads));
-  const std::size_t slot_index = loads.size();
-  loads.push_back({.offset = layout.index.offset});
+  const std::size_t token_index = loads.size();
   loads.push_back({.offset = layout.lock_tokens});
   for (std::uint32_t id = 0; id < port_count; ++id)
     loads.push_back({.offset = Geometry::get_port_offset(NodeId{id})});
@@ -70,11 +69,8 @@ bool are_all_port_words_lost(const WordExecutor& execute, const Layout& layout) 
   }
   if (std::ranges::any_of(results.subspan(epoch_index, kReplicaCount), &WordOperation::result))
     return true;
-  // A loss of all those words includes the first token counter. If that started at zero, only the
-  // index can tell.
-  return results[slot_index + 1].result == 0 &&
-         (has_clock_tokens(layout) ||
-          (results[slot_index].result == 0 && layout.index.empty_word != 0));
+  // A loss of all those words includes the first token counter, which is never zero.
+  return results[token_index].result == 0;
 }
 
 bool is_port_word_lost(const WordExecutor& execute, const Layout& layout, NodeId node_id) {

@@ -9,12 +9,6 @@
 
 namespace rackpool {
 
-// Whether the token counters started at the clock, so that a zero is lost memory. They start at
-// zero in a pool of release 0.2.0 or older, which has no lock names.
-[[nodiscard]] inline bool has_clock_tokens(const Layout& layout) {
-  return layout.lock_names != PoolOffset{0};
-}
-
 // Inverts `encode_recovery_word` of core/recovery/rollback.cc. Returns 0 for a stray value.
 [[nodiscard]] std::uint64_t decode_recovered_attach_count(std::uint64_t word);
 

@@ -3,7 +3,6 @@
 #include "core/base/errors.h"
 #include "core/locks/lock_grants.h"
 #include "core/locks/lock_reservation.h"
-#include "core/membership/memory_loss.h"
 #include "core/node/access.h"
 #include "core/node/retry_limit.h"
 #include "core/node/session_state.h"
@@ -164,8 +163,7 @@ class Acquisition {
     };
     const std::optional<ReplicaValues> last =
         tokens_.load_and_repair(execute, on_damage, loaded_tokens_);
-    const bool is_valid = last && last->is_consistent() &&
-                          (last->get_minimum() != 0 || !has_clock_tokens(member_.layout));
+    const bool is_valid = last && last->is_consistent() && last->get_minimum() != 0;
     if (is_valid) tokens_.increment_from(execute, last->get_minimum(), last->get_median());
     if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
     if (is_valid) return last->get_median() + 1;

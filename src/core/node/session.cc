@@ -145,7 +145,7 @@ Status Session::scan(const ScanOptions& options,
   RACKPOOL_TRY(ValueScanner::check_options(options));
   RACKPOOL_TRY(check_attached());
   Member& member = state_->get_member();
-  ValueScanner scanner(member.port, member.layout, member.runtime, options);
+  ValueScanner scanner(member.port, member.layout, options);
   while (!scanner.is_finished()) {
     std::span<const ScanEntry> entries;
     {

@@ -160,7 +160,7 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
       sections_.retains_references() && member_->port.has_network_latency() ? 1 : 3;
   const TransactionTable transactions(member_->port, member_->layout);
   RetryLimit limit(*member_, sections_);
-  BatchValidator validator(member_->port, member_->layout, lookups, reader_.get_trace());
+  BatchValidator validator(member_->port, member_->layout, member_->runtime, lookups, reader_.get_trace());
   const SectionTable& section_table = member_->membership.get_sections();
   TransactionPause pause(member_->port, member_->layout, section_table);
   Epoch pass_epoch = sections_.get_epoch();

@@ -626,9 +626,8 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
     case Outcome::conflict:
       return make_error(ErrorCode::conflict);
     case Outcome::corrupt:
-      return make_error(
-          ErrorCode::corrupt,
-          "the key's current version is damaged; overwrite or erase it without a condition");
+      return make_error(ErrorCode::corrupt,
+                        "the key's current version is damaged; overwrite it without a condition");
     case Outcome::lost:
       return make_loss_error();
     case Outcome::not_found:

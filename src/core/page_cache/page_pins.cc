@@ -156,38 +156,16 @@ std::uint64_t get_pool_id(Session& session) {
   return Access::get_state(session).get_member().layout.geometry.pool_id;
 }
 
-Status repair_pins(Session& session, std::uint64_t host_token,
-                   std::span<const std::uint64_t> offsets) {
-  RACKPOOL_TRY(session.check_attached());
-  Member& member = Access::get_state(session).get_member();
-  const PinTable pins(member.port, member.layout);
-  if (offsets.empty() || !pins.can_pin(member.get_id())) return {};
-  const std::uint64_t host = pins.load_host_token(member.get_id());
-  if (host != 0 && host != host_token) return member.check_attached();
-
-  std::set<SegmentId> segments;
-  for (const std::uint64_t offset : offsets) {
-    if (PoolOffset{offset} >= member.layout.data_begin &&
-        PoolOffset{offset} < member.layout.data_end)
-      segments.insert(member.layout.get_segment_id(PoolOffset{offset}));
-  }
-  // A segment without a pin in either replica may have been reused.
-  const std::vector<SegmentId> pinned_segments =
-      pins.filter_own_pins(std::vector(segments.begin(), segments.end()));
-  if (!pinned_segments.empty()) {
-    pins.store_host_token(host_token);
-    pins.add_pins(pinned_segments);
-  }
-  return member.check_attached();
-}
-
 Status release_pins(Session& session, std::optional<std::uint64_t> host_token,
                     std::span<const std::uint64_t> retained_offsets) {
   RACKPOOL_TRY(session.check_attached());
   Member& member = Access::get_state(session).get_member();
   const PinTable pins(member.port, member.layout);
   if (!pins.can_pin(member.get_id())) return {};
-  if (host_token) RACKPOOL_TRY(repair_pins(session, *host_token, retained_offsets));
+  // Only one host at a time maps pages under a node id.
+  if (host_token && !retained_offsets.empty() &&
+      pins.load_host_token(member.get_id()) == PinTable::kLostHostToken)
+    pins.store_host_token(*host_token);
   const std::uint64_t host = pins.load_host_token(member.get_id());
   if (host != host_token.value_or(host) && !RACKPOOL_MUTANT(release_pins_of_other_host))
     return member.check_attached();

@@ -49,15 +49,9 @@ class PagePinner {
 
 [[nodiscard]] std::uint64_t get_pool_id(Session& session);
 
-// Rewrites the missing replicas of the node's host word, and of its pins of the segments that
-// contain `offsets`. It pins no further segment, and leaves the pins of another host alone. It must
-// not run concurrently with `release_pins`.
-[[nodiscard]] Status repair_pins(Session& session, std::uint64_t host_token,
-                                 std::span<const std::uint64_t> offsets);
-
-// Releases the node's pins, except those of the segments that contain `retained_offsets`, which it
-// repairs. It leaves the pins of another host alone. Without `host_token`, the caller states that
-// their host is cut off.
+// Releases the node's pins, except those of the segments that contain `retained_offsets`. It leaves
+// the pins of another host alone, and those of a lost host word unless some are retained. Without
+// `host_token`, the caller states that their host is cut off.
 [[nodiscard]] Status release_pins(Session& session, std::optional<std::uint64_t> host_token,
                                   std::span<const std::uint64_t> retained_offsets = {});
 

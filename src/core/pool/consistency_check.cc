@@ -5,7 +5,6 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/heap/segment_table.h"
-#include "core/index/bucket_check.h"
 #include "core/index/index_scan.h"
 #include "core/index/object_reader.h"
 #include "core/index/transaction_table.h"
@@ -31,7 +30,7 @@ class Checker {
     scan_buckets(
         port_, layout_.index, [](std::uint64_t) { return true; },
         [&](PoolOffset slot_offset, std::uint64_t word) {
-          if (is_free_slot(layout_, slot_offset, word)) return;
+          if (word == layout_.get_empty_word(slot_offset)) return;
           if (word == 0) {
             ++lost_count;
           } else {
@@ -68,8 +67,7 @@ class Checker {
         const auto& [offset, slot] = reference;
         const bool is_damaged =
             slot.is_marker() ? TransactionTable(port_, layout_).is_damaged_marker(offset, slot)
-                             : !slot.is_in_bounds(layout_) ||
-                                   has_invalid_reference(port_, layout_, offset, slot);
+                             : !slot.is_in_bounds(layout_);
         return is_damaged ? "has a damaged tentative slot" : nullptr;
       });
       return;
@@ -132,11 +130,8 @@ class Checker {
     }
   }
 
-  // A damaged slot that has become kLostSlot meanwhile still has its problem.
   bool is_linked(const Reference& reference) {
-    const std::uint64_t word = port_.load_word(reference.slot_offset);
-    return word == reference.slot.get_word() || word == kLostSlot.get_word() ||
-           word == make_lost_page_word(reference.slot);
+    return port_.load_word(reference.slot_offset) == reference.slot.get_word();
   }
 
   // Each step takes one round trip, and passes on the objects that have no problem so far.

@@ -1,6 +1,5 @@
 #include "core/pool/index_repair.h"
 
-#include <bit>
 #include <set>
 
 #include "core/base/errors.h"
@@ -19,8 +18,6 @@ class IndexRepair {
       : file_(file), port_(port), layout_(layout), value_bytes_(layout.geometry.segment_count) {}
 
   Result<IndexContents> repair_slots() {
-    RACKPOOL_TRY(mark_overwritten_slots());
-    for (const AmbiguousSlot& slot : ambiguous_slots_) RACKPOOL_TRY(mark_object_key(slot));
     RACKPOOL_TRY(update_slots(std::bind_front(&IndexRepair::verify_slot, this)));
     RACKPOOL_TRY(update_slots([this](PoolOffset offset, Slot slot) {
       if (is_superseded(offset, slot)) return Slot();
@@ -56,14 +53,6 @@ class IndexRepair {
     Slot slot;
   };
 
-  // Either its tag was overwritten, or it is an old slot whose block another key has reused.
-  struct AmbiguousSlot {
-    PoolOffset offset;
-    // Both are those of the object's key.
-    BucketPair buckets;
-    Slot destroyed;
-  };
-
   [[nodiscard]] std::size_t get_segment_index(Slot slot) const {
     return to_integer(layout_.get_segment_id(slot.get_offset()));
   }
@@ -87,24 +76,10 @@ class IndexRepair {
     return make_error(ErrorCode::io_error, concatenate("cannot read pool file ", file_.get_path()));
   }
 
-  static PoolOffset get_bucket_offset(PoolOffset slot_offset) {
-    return PoolOffset{to_integer(slot_offset) / kLineBytes * kLineBytes};
-  }
-
-  std::array<std::uint64_t, kWordsPerLine> load_bucket(PoolOffset bucket) {
-    std::array<std::uint64_t, kWordsPerLine> words{};
-    port_.load_words(bucket, words);
-    return words;
-  }
-
   Status store_slot(PoolOffset offset, Slot slot) {
-    const PoolOffset bucket = get_bucket_offset(offset);
-    std::array words = load_bucket(bucket);
     RACKPOOL_TRY(check_readable());
-    words[(offset - bucket) / kWordBytes] =
-        slot == Slot() ? layout_.get_empty_word(offset) : slot.get_word();
-    set_bucket_checksum(layout_, bucket, words);
-    return file_.write_words(bucket, words);
+    const std::uint64_t word = slot == Slot() ? layout_.get_empty_word(offset) : slot.get_word();
+    return file_.write_words(offset, {&word, 1});
   }
 
   MutableBytes load_block(Slot slot) {
@@ -113,69 +88,20 @@ class IndexRepair {
     return block_;
   }
 
-  // Keeps the evidence of each overwritten slot, which `verify_slot` would take for an old one.
-  Status mark_overwritten_slots() {
-    Status status;
-    PoolOffset bucket{};
-    bool is_checksum_valid = false;
-    scan_buckets(
-        port_, layout_.index, [](std::uint64_t word) { return Slot(word).get_fingerprint() != 0; },
-        [&](PoolOffset offset, std::uint64_t word) {
-          // `store_slot` computes a new checksum.
-          if (offset - bucket >= kLineBytes) {
-            bucket = get_bucket_offset(offset);
-            is_checksum_valid = has_valid_checksum(layout_, bucket, load_bucket(bucket));
-          }
-          if (status && !is_checksum_valid) status = mark_if_overwritten(offset, Slot(word));
-        });
-    return status ? check_readable() : status;
-  }
-
-  // A torn file has only words that a writer has stored in that slot. Their blocks may be reused.
-  Status mark_if_overwritten(PoolOffset offset, Slot slot) {
-    if (slot.is_marker() || slot.is_destroyed()) return {};
-    const bool is_well_formed = is_well_formed_slot(layout_, offset, slot.get_word());
-    const Slot committed(slot.get_committed_tag(), slot.get_offset(), slot.get_size_class());
-    if (slot.get_size_class() >= Slot::kTentativeClass || !committed.is_in_bounds(layout_))
-      return is_well_formed ? Status{} : store_slot(offset, kLostSlot);
+  // A torn file has only words that a writer has stored in that slot, although their blocks may be
+  // reused. Any other word may have replaced the slot of any key of its bucket.
+  bool is_overwritten(PoolOffset offset, Slot slot) {
+    if (!is_well_formed_slot(layout_, offset, slot.get_word())) return true;
+    if (slot.is_tentative() || slot.is_destroyed()) return false;
     PrefixBuffer buffer;
-    const Bytes prefix = load_prefix(port_, committed, buffer);
     const std::optional<Probe> probe =
-        parse_key(layout_, ObjectKind::value, slot.get_offset(), prefix);
-    if (!probe || !probe->buckets.contains(offset)) {
-      const bool is_copy = probe && probe->tag == slot.get_tag();
-      return is_well_formed && !is_copy ? Status{} : store_slot(offset, kLostSlot);
-    }
-    if (probe->tag == slot.get_tag()) return {};
-
-    // The slot references a value of its own bucket, but has another tag.
-    const Slot destroyed = Slot(probe->tag, {}, {}).to_destroyed();
-    const PoolOffset bucket = get_bucket_offset(offset);
-    std::array words = load_bucket(bucket);
-    words[(offset - bucket) / kWordBytes] = destroyed.get_word();
-    if (!is_well_formed || has_valid_checksum(layout_, bucket, words) ||
-        std::has_single_bit(probe->tag ^ slot.get_tag()))
-      return store_slot(offset, destroyed);
-    const ObjectHeader header = ObjectHeader::decode(prefix.data());
-    if (slot.get_size_class() == get_size_class(header.get_object_bytes()))
-      ambiguous_slots_.push_back({offset, probe->buckets, destroyed});
-    return {};
-  }
-
-  // Unless the object's key has another slot, both keys read as corrupt afterwards.
-  Status mark_object_key(const AmbiguousSlot& slot) {
-    std::array<std::uint64_t, kPairSlotCount> words{};
-    port_.load_word_lines(slot.buckets.lines, words);
-    if (match_tag(words, slot.destroyed.get_tag()) != 0) return {};
-    for (std::size_t position = 0; position < kPairSlotCount; ++position) {
-      const PoolOffset offset = slot.buckets.get_slot_offset(position);
-      if (is_free_slot(layout_, offset, words[position])) return store_slot(offset, slot.destroyed);
-    }
-    return store_slot(slot.offset, kLostSlot);
+        parse_key(layout_, ObjectKind::value, slot.get_offset(), load_prefix(port_, slot, buffer));
+    return probe && probe->buckets.contains(offset) != (probe->tag == slot.get_tag());
   }
 
   Slot verify_slot(PoolOffset offset, Slot slot) {
     if (slot.is_marker()) slot = TransactionTable(port_, layout_).resolve_marker(offset, slot);
+    if (is_overwritten(offset, slot)) return kLostSlot;
     if (!slot.is_committed()) return {};
     const Slot lost = slot.get_kind() == ObjectKind::value ? slot.to_destroyed() : Slot();
     if (!slot.is_in_bounds(layout_)) return lost;
@@ -259,7 +185,6 @@ class IndexRepair {
   const Layout& layout_;
   std::vector<std::byte> block_;
   std::vector<Reference> values_;
-  std::vector<AmbiguousSlot> ambiguous_slots_;
   // Destroyed slots whose key also has an intact version.
   std::set<PoolOffset> obsolete_slots_;
   // By segment id.
@@ -271,18 +196,6 @@ class IndexRepair {
 Result<IndexContents> repair_index(const PoolFile& file, const Layout& layout) {
   RACKPOOL_ASSIGN(port, open_file_inspection_port(file));
   return IndexRepair(file, *port, layout).repair_slots();
-}
-
-void set_bucket_checksum(const Layout& layout, PoolOffset bucket, std::span<std::uint64_t> words) {
-  const PoolOffset last_slot = bucket + kChecksumPosition * kWordBytes;
-  if (!is_free_slot(layout, last_slot, words[kChecksumPosition])) return;
-  bool is_damaged = false;
-  for (std::size_t position = 0; position < kChecksumPosition; ++position)
-    is_damaged |= !is_well_formed_slot(layout, bucket + position * kWordBytes, words[position]);
-  // A valid checksum would let a miss overlook the damaged word.
-  words[kChecksumPosition] = layout.get_empty_word(last_slot) ^
-                             compute_bucket_checksum(BucketWords(words)) ^
-                             (is_damaged ? kChecksumMask : 0);
 }
 
 }  // namespace rackpool

@@ -21,9 +21,6 @@ struct IndexContents {
 // damaged reads as corrupt. A page that is damaged, or shares its segment with a value, is erased.
 [[nodiscard]] Result<IndexContents> repair_index(const PoolFile& file, const Layout& layout);
 
-// Updates `words`, a private copy of `bucket`.
-void set_bucket_checksum(const Layout& layout, PoolOffset bucket, std::span<std::uint64_t> words);
-
 // Returns the permission of a full segment that waits for the recovery of the revoked `owner`.
 [[nodiscard]] inline Permission make_unscanned_permission(const Layout& layout, Incarnation owner,
                                                           ObjectKind kind) {

@@ -52,6 +52,13 @@ Status clear_control_words(const PoolFile& file, const Layout& layout) {
                                    std::pair(layout.lock_grants, layout.index.offset)}) {
     RACKPOOL_TRY(zero_range(file, positions.get_position(begin), positions.get_position(end)));
   }
+  for (const WordFill& fill : layout.list_initial_fills()) {
+    if (fill.offset == layout.index.offset) continue;
+    std::vector<std::uint64_t> words(fill.bytes / kWordBytes);
+    for (std::size_t index = 0; index < words.size(); ++index)
+      words[index] = fill.get_word(fill.offset + index * kWordBytes);
+    RACKPOOL_TRY(file.write_words(fill.offset, words));
+  }
   return reset_lock_grants(file, layout);
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "core/heap/pin_table.h"
 
 namespace rackpool {
 namespace {
@@ -65,10 +64,7 @@ void PageUsage::report_insert(PoolRange block, std::uint64_t key_hash) {
   port_.execute(loads);
   const auto& [usage, clock, previous_entry] = loads;
   const std::uint64_t entry = clock.result << 32 | static_cast<std::uint32_t>(key_hash);
-  const PinTable pins(port_, layout_);
-  const bool holds_pins = pins.uses_load_history() &&
-                          pins.decode_word(previous_entry.offset, previous_entry.result) != 0;
-  if (is_history_sample(block) && !holds_pins) {
+  if (is_history_sample(block)) {
     static_cast<void>(port_.compare_exchange(previous_entry.offset, previous_entry.result, entry));
   }
   const std::uint64_t reused_bit = is_reload(previous_entry.result, entry) ? kReusedBit : 0;

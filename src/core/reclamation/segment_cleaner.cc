@@ -4,7 +4,6 @@
 
 #include "core/base/checked_optional.h"
 #include "core/heap/pin_table.h"
-#include "core/index/bucket_check.h"
 #include "core/index/index_scan.h"
 #include "core/index/transaction_table.h"
 
@@ -188,20 +187,8 @@ bool SegmentCleaner::unlink_pages() {
   std::uint64_t checksum = 0;
   for (const LinkedObject page : objects_) {
     if (!page.is_intact()) return false;
-    // A second slot of a page, or one of the wrong kind, may have replaced the slot of a value.
-    const bool is_duplicate =
-        !changes_.empty() && Slot(changes_.back().expected).get_offset() == page.slot.get_offset();
-    const std::uint64_t lost_word = make_lost_page_word(page.slot);
-    if (is_duplicate) {
-      checksum -= compute_checksum(changes_.back());
-      changes_.back() =
-          make_slot_clear(changes_.back().offset, changes_.back().expected, lost_word);
-      checksum += compute_checksum(changes_.back());
-    }
-    const bool is_stray = is_duplicate || page.slot.get_kind() != ObjectKind::page;
     const WordOperation change =
-        make_slot_clear(page.offset, page.slot.get_word(),
-                        is_stray ? lost_word : layout_.index.get_cleared_word(page.offset));
+        make_slot_clear(page.offset, page.slot.get_word(), layout_.get_empty_word(page.offset));
     checksum += compute_checksum(change);
     changes_.push_back(change);
   }

@@ -1,7 +1,7 @@
 #include "core/recovery/index_audit.h"
 
-#include "core/index/bucket_check.h"
 #include "core/index/index_scan.h"
+#include "core/index/object_reader.h"
 #include "core/index/transaction_table.h"
 
 namespace rackpool {
@@ -95,9 +95,7 @@ void IndexAudit::count_slot(PoolOffset offset, Slot slot) {
   Tally& tally = tallies_[to_integer(id)];
   if (slot.is_tentative() && tally.is_unscanned) {
     if (RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) return;
-    if (is_stray_tentative_slot(port_, layout_, offset, slot)) return;
-    repairs_.push_back(
-        make_slot_clear(offset, slot.get_word(), layout_.index.get_cleared_word(offset)));
+    repairs_.push_back(make_slot_clear(offset, slot.get_word(), layout_.get_empty_word(offset)));
   }
   if (slot.is_tentative()) return;
   if (slot.get_offset() - layout_.get_segment_offset(id) < tally.sealed_bytes)
@@ -120,11 +118,11 @@ void IndexAudit::verify_headers() {
   for (std::size_t index = 0; index < loads.size(); ++index) {
     const auto& [offset, slot] = unverified_[index];
     auto probe = parse_key(layout_, slot.get_kind(), slot.get_offset(), loads[index].output);
-    // A stray store may have changed the slot's kind, and only a page may be erased.
+    // A flipped bit may have changed the slot's kind, and only a page may be erased.
     if (!probe)
       probe = parse_key(layout_, ObjectKind::value, slot.get_offset(), loads[index].output);
     Tally& tally = tallies_[to_integer(layout_.get_segment_id(slot.get_offset()))];
-    if (probe && probe->buckets.contains(offset)) {
+    if (probe && probe->buckets.contains(offset) && probe->get_kind() == slot.get_kind()) {
       // A stray store may have changed the label.
       tally.kind = probe->get_kind();
       continue;
@@ -133,12 +131,11 @@ void IndexAudit::verify_headers() {
     RACKPOOL_EVENT(destroyed_header_found, to_integer(slot.get_offset()));
     damage_.report(slot);
     if (!RACKPOOL_MUTANT(count_destroyed_object)) tally.linked_bytes -= slot.get_block_bytes();
-    Slot repaired = slot.to_destroyed();
-    if (slot.get_kind() == ObjectKind::page)
-      repaired = Slot(layout_.index.get_cleared_word(offset));
-    if ((probe || slot.get_kind() != tally.kind) && may_hide_value(port_, layout_, offset, slot))
-      repaired = kLostSlot;
-    repairs_.push_back(make_slot_clear(offset, slot.get_word(), repaired.get_word()));
+    const Slot destroyed =
+        (probe && probe->buckets.contains(offset) ? Slot(probe->tag, {}, {}) : slot).to_destroyed();
+    const bool is_page = destroyed.get_kind() == ObjectKind::page;
+    repairs_.push_back(make_slot_clear(
+        offset, slot.get_word(), is_page ? layout_.get_empty_word(offset) : destroyed.get_word()));
   }
   unverified_.clear();
 }

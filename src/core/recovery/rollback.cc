@@ -1,7 +1,6 @@
 #include "core/recovery/rollback.h"
 
 #include "core/heap/commit_window.h"
-#include "core/index/bucket_check.h"
 #include "core/index/index_scan.h"
 #include "core/membership/memory_loss.h"
 #include "core/reclamation/segment_walker.h"
@@ -124,9 +123,8 @@ void clear_tentative_slots(Port& port, const Layout& layout, SectionStack& secti
   if (segments.empty()) return;
   std::vector<WordOperation> clears;
   const auto clear_slot = [&](PoolOffset offset, std::uint64_t word) {
-    if (is_stray_tentative_slot(port, layout, offset, Slot(word))) return;
     RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
-    clears.push_back(make_slot_clear(offset, word, layout.index.get_cleared_word(offset)));
+    clears.push_back(make_slot_clear(offset, word, layout.get_empty_word(offset)));
   };
   const std::vector<SegmentRange> windows = load_commit_windows(port, layout, segments);
   std::uint64_t total_bytes = 0;

@@ -1,6 +1,7 @@
 #include "services/hosts/host_pins.h"
 
 #include "core/base/parallel.h"
+#include "core/heap/pin_table.h"
 #include "core/node/access.h"
 #include "core/page_cache/page_pins.h"
 #include "core/pool/pool_counters.h"
@@ -22,8 +23,7 @@ std::uint64_t HostPins::load_host_token(NodeId node_id) const {
   if (to_integer(node_id) >= layout_.parameters.node_count) return 0;
   const std::uint64_t position =
       fabric_->get_layout().get_position(layout_.pin_hosts + to_integer(node_id) * kWordBytes);
-  const std::uint64_t token = fabric_->load_word(position);
-  return token != 0 ? token : fabric_->load_word(position + layout_.pin_replica_stride_bytes);
+  return PinTable::decode_host_word(fabric_->load_word(position));
 }
 
 bool HostPins::has_pins(const HostId& host, NodeId node_id) const {

@@ -103,10 +103,18 @@ void ValueChecker::finish_erase(const Call& call, const PendingWrite& write, con
                           ErrorCode::corrupt});
     if (has_error(result, ErrorCode::not_found)) operation.version.reset();
   } else {
-    fences_.check_result(call, result, {ErrorCode::outcome_unknown, ErrorCode::not_found});
+    fences_.check_result(call, result,
+                         {ErrorCode::outcome_unknown, ErrorCode::not_found, ErrorCode::corrupt});
     if (result) operation.effect.precondition = {Kind::differs, kNoValue};
   }
   finish_write(operation, result ? nullptr : &result.error());
+}
+
+void ValueChecker::finish_repair(const PendingWrite& write) {
+  pending_values_[&scheduler_.get_current_task()].clear();
+  RegisterOperation& effect = keys_[write.key].operations[write.operation_index].effect;
+  effect.returned = fences_.advance_time();
+  effect.precondition.kind = Kind::is_damaged;
 }
 
 void ValueChecker::cancel_write(const PendingWrite& write) {
@@ -248,11 +256,14 @@ std::optional<RegisterOperation> ValueChecker::resolve_operation(const Operation
 void ValueChecker::check_linearizability() {
   for (KeyIndex key = 0; key < keys_.size(); ++key) {
     std::vector<RegisterOperation> effects;
+    std::vector<bool> is_damaged = is_damaged_;
     for (const Operation& operation : keys_[key].operations) {
+      // The slot of a destroyed header stays, so its key reads as corrupt whenever it is absent.
+      if (is_damaged[operation.effect.written.value_or(kNoValue)]) is_damaged[kNoValue] = true;
       if (const auto effect = resolve_operation(operation)) effects.push_back(*effect);
     }
     RACKPOOL_COUNT_CASE("linearizability.checked_key");
-    if (const auto violation = find_linearizability_violation(std::move(effects), is_damaged_)) {
+    if (const auto violation = find_linearizability_violation(std::move(effects), is_damaged)) {
       recorder_.report_violation("linearizability", "key ", key, ": ", *violation);
     }
   }

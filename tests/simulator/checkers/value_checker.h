@@ -45,6 +45,8 @@ class ValueChecker final : public PoolObserver {
   void finish_publish(const Call& call, const PendingWrite& write, const Result<Version>& result);
   void finish_erase(const Call& call, const PendingWrite& write, const Status& result);
   // The write has failed, and says nothing about its key.
+  // The erase of `write` may have taken effect, but only on a damaged value.
+  void finish_repair(const PendingWrite& write);
   void cancel_write(const PendingWrite& write);
   // Records a lookup that asked for `output.size()` bytes from `offset`.
   void record_read(const Call& call, KeyIndex key, const Result<ValueInfo>& result,

@@ -1,5 +1,7 @@
 #include "simulator/rack/client.h"
 
+#include "core/node/damaged_slots.h"
+
 namespace rackpool::simulation {
 
 Call Client::begin_call(const char* name) {
@@ -157,6 +159,16 @@ bool Client::erase_value(KeyIndex key, std::optional<Version> expected) {
   const Status status = session_->erase(world_.values.get_key(key), expected);
   world_.values.finish_erase(call, write, status);
   return note_result(status);
+}
+
+bool Client::repair_index() {
+  const Call call = begin_call("repair");
+  std::vector<ValueChecker::PendingWrite> writes;
+  for (KeyIndex key = 0; key < world_.values.get_key_count(); ++key)
+    writes.push_back(world_.values.begin_write(call, key, kNoValue, std::nullopt));
+  const Result<std::uint64_t> erased_count = erase_damaged_slots(*session_);
+  for (const ValueChecker::PendingWrite& write : writes) world_.values.finish_repair(write);
+  return note_result(erased_count);
 }
 
 bool Client::run_under_lock(std::uint32_t lock_index, Duration timeout,

@@ -31,6 +31,8 @@ class Client {
   // Stores the value in pieces, leaves a gap, and sometimes abandons the draft.
   bool publish_draft(KeyIndex key, std::size_t size);
   bool erase_value(KeyIndex key, std::optional<Version> expected = {});
+  // Erases each value whose header is damaged.
+  bool repair_index();
   void get_batch(std::span<const KeyIndex> keys);
   void put_batch(std::span<const KeyIndex> keys, std::size_t size);
   // `keys` are distinct. That percentage of them has a condition. The first value may have a size

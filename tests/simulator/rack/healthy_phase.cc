@@ -139,6 +139,8 @@ class HealthyPhase {
 
   void erase_everything(Client& client) {
     for (KeyIndex key = 0; key < world_.values.get_key_count(); ++key) client.erase_value(key);
+    if (world_.configuration.has_damage())
+      require_condition(client.repair_index(), "repair the index");
     require_condition(page_cache::evict_all_pages(client.get_session()).has_value(),
                       "evict the pages");
   }
@@ -205,10 +207,7 @@ class HealthyPhase {
     for (const BucketArray& table : {layout.index, layout.locks, layout.load_locks}) {
       for (PoolOffset slot = table.offset; slot < table.get_end_offset();
            slot = slot + kWordBytes) {
-        const auto is_free = [&] {
-          const std::uint64_t word = load_word(slot);
-          return word == table.get_empty_word(slot) || word == table.get_cleared_word(slot);
-        };
+        const auto is_free = [&] { return load_word(slot) == table.get_empty_word(slot); };
         if (is_free()) continue;
         const Incarnation holder{load_word(slot) & kIncarnationMask};
         if (table.offset != layout.index.offset && world_.fences.is_revoked(holder)) {

@@ -185,13 +185,12 @@ void EmulatedPort::load_word_lines(std::span<const PoolOffset> lines,
   load_word_lines_through_link(lines, words);
 }
 
-std::uint64_t EmulatedPort::load_word_after_lines(std::span<const PoolOffset> lines,
-                                                  std::span<std::uint64_t> words,
-                                                  PoolOffset last_line) {
+std::array<std::uint64_t, kWordsPerLine> EmulatedPort::load_line_after_lines(
+    std::span<const PoolOffset> lines, std::span<std::uint64_t> words, PoolOffset last_line) {
   std::array<std::uint64_t, kWordsPerLine> last_words;
   const LineRead last_read{last_line, std::as_writable_bytes(std::span(last_words))};
   load_word_lines_through_link(lines, words, &last_read);
-  return last_words[0];
+  return last_words;
 }
 
 void EmulatedPort::load_word_lines_through_link(std::span<const PoolOffset> lines,

@@ -25,7 +25,6 @@ class EmulatedPort final : public Port {
     const MappingAccessScope scope(get_link());
     return can_access_mapping();
   }
-  [[nodiscard]] bool exposes_control_words() const override { return device_ != nullptr; }
   [[nodiscard]] FabricCounters get_counters() const override {
     return metered_link_.get_counters();
   }
@@ -44,9 +43,9 @@ class EmulatedPort final : public Port {
   [[nodiscard]] std::uint64_t load_word(PoolOffset offset) override;
   void load_word_ranges(std::span<const LineRead> reads) override;
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override;
-  std::uint64_t load_word_after_lines(std::span<const PoolOffset> lines,
-                                      std::span<std::uint64_t> words,
-                                      PoolOffset last_line) override;
+  std::array<std::uint64_t, kWordsPerLine> load_line_after_lines(std::span<const PoolOffset> lines,
+                                                                 std::span<std::uint64_t> words,
+                                                                 PoolOffset last_line) override;
   void prefetch_lines(std::span<const PoolOffset> lines) const override;
 
   [[nodiscard]] bool is_attached() override { return is_direct() || Port::is_attached(); }

@@ -17,6 +17,7 @@
 #include "core/base/units.h"
 #include "core/fabric/pool_file/format_version.h"
 #include "core/fabric/pool_file/pool_file_layout.h"
+#include "core/layout/cleaning_reserve.h"
 #include "core/pool/migration/device_claim.h"
 #include "core/pool/migration/new_pool.h"
 #include "core/pool/migration/released_state.h"
@@ -26,11 +27,6 @@ namespace rackpool::migration {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::uint64_t kMinSegmentCount = 4;
-std::uint64_t count_reserved_segments(std::uint64_t count) {
-  return std::max<std::uint64_t>(2, count / 40);
-}
 
 // The first two words of every format.
 struct HeaderPrefix {

@@ -131,7 +131,8 @@ class PoolWriter {
 
 Result<Layout> plan_new_layout(const ReleasedLayout& released, std::uint64_t segment_count) {
   PoolOptions options = released.get_options();
-  const FormatTuning tuning{.fingerprint_bits = released.parameters.fingerprint_bits};
+  const FormatTuning tuning{.fingerprint_bits = released.parameters.fingerprint_bits,
+                            .initial_segment_count = released.header.segment_count};
   options.pool_bytes = segment_count * released.segment_bytes;
   RACKPOOL_ASSIGN(
       geometry, plan_pool(options, released.header.pool_id, released.parameters.hash_seed, tuning));

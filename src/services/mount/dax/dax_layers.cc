@@ -224,7 +224,8 @@ Result<Duration> DaxLayers::release_unused_pins() {
     for (const auto& [name, device_offsets] : offsets_by_device_)
       std::ranges::copy(device_offsets, std::back_inserter(offsets));
     RACKPOOL_ASSIGN(session, open_session(pool.pool_id));
-    RACKPOOL_TRY(page_cache::repair_pins(session, pool.host_token, offsets));
+    // After a loss of their memory, all segments read as pinned.
+    RACKPOOL_TRY(page_cache::release_pins(session, pool.host_token, offsets));
     return kReleaseInterval;
   }
   for (const std::string& name : names) {

@@ -1,0 +1,36 @@
+// rackpool repair: gives up the values whose keys the pool can no longer tell.
+
+#include <iostream>
+
+#include "core/node/damaged_slots.h"
+#include "tools/cli/command.h"
+#include "tools/cli/settings_options.h"
+
+namespace rackpool::cli {
+namespace {
+
+class RepairCommand : public Command {
+ public:
+  void add_options(CLI::App& parser) override {
+    settings_.add_options(parser, daemon::kInspectScope);
+    parser.footer(
+        "It affects all tenants. The keys of those values then read as absent instead of corrupt.");
+  }
+
+  Result<int> run_command(const GlobalOptions& options) override {
+    RACKPOOL_ASSIGN(node, settings_.join_rack(options));
+    RACKPOOL_ASSIGN(session, static_cast<Node&>(node).open_session());
+    RACKPOOL_ASSIGN(erased_count, erase_damaged_slots(session));
+    std::cout << "Erased " << erased_count << " damaged index slots\n";
+    return 0;
+  }
+
+ private:
+  SettingsOptions settings_;
+};
+
+const CommandRegistration<RepairCommand> registration(
+    "repair", CommandGroup::rack, "Erase the damaged values whose keys are unknown");
+
+}  // namespace
+}  // namespace rackpool::cli
