@@ -140,8 +140,10 @@ bool run_pipeline(Connection& connection, std::span<typename Codec::Entry> entri
       }
     }
     const FramePlan plan = plans[received_count % plans.size()];
-    if (!connection.send_queued() || !receive_response<Codec>(connection, entries, plan))
-      return false;
+    if (!connection.send_queued()) return false;
+    // The timeout counts from the request, because this process may have been paused before it.
+    connection.set_deadline(add_saturating(get_system_runtime().get_time(), timeout));
+    if (!receive_response<Codec>(connection, entries, plan)) return false;
     entries = entries.subspan(plan.entry_count);
     if (!entries.empty()) {
       if (observer) observer(plan.response_bytes);
