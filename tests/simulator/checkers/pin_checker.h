@@ -22,7 +22,8 @@ class PinChecker {
   // one: each line is filled again right after its flush, and is never evicted.
   struct AliasCache {
     page_cache::AliasFlusher flusher;
-    std::vector<std::byte> bytes;
+    // The prefix of each segment up to its last flushed byte.
+    std::map<SegmentId, std::vector<std::byte>> prefixes;
   };
 
   PinChecker(const SimulatedPool& pool, Recorder& recorder, const Layout& layout)
@@ -46,14 +47,13 @@ class PinChecker {
   }
 
   void refill_cache(AliasCache& cache, const page_cache::SealedRange& range) const {
-    cache.bytes.resize(to_integer(layout_.data_end));
     std::copy_n(pool_.get_device().get_address(PoolOffset{range.offset}), range.size,
-                &cache.bytes[range.offset]);
+                get_cached_bytes(cache, range.offset, range.size).begin());
   }
 
-  void add_mapping(const AliasCache& cache, Mapping mapping) {
-    if (cache.bytes.empty() ||
-        !std::equal(mapping.bytes.begin(), mapping.bytes.end(), &cache.bytes[mapping.offset]))
+  void add_mapping(AliasCache& cache, Mapping mapping) {
+    if (!std::ranges::equal(mapping.bytes,
+                            get_cached_bytes(cache, mapping.offset, mapping.bytes.size())))
       recorder_.report_violation("pins", "the mapped page at ", format_hex(mapping.offset),
                                  " has other bytes in its host's cache");
     mappings.push_back(std::move(mapping));
@@ -67,6 +67,15 @@ class PinChecker {
   std::set<const Process*> busy_processes;
 
  private:
+  // The range must lie in one segment. Bytes that were never flushed are zero.
+  MutableBytes get_cached_bytes(AliasCache& cache, std::uint64_t offset, std::size_t size) const {
+    const SegmentId segment = layout_.get_segment_id(PoolOffset{offset});
+    const std::uint64_t position = offset - to_integer(layout_.get_segment_offset(segment));
+    std::vector<std::byte>& prefix = cache.prefixes[segment];
+    prefix.resize(std::max(prefix.size(), position + size));
+    return std::span(prefix).subspan(position, size);
+  }
+
   const SimulatedPool& pool_;
   Recorder& recorder_;
   const Layout& layout_;

@@ -246,7 +246,7 @@ void IncoherentMemory::land_word(HostState& host, Incarnation writer, std::uint6
     words_[position / kWordBytes] = value;
   }
   // The caches of one host are coherent with its own stores.
-  host.lines[position / kLineBytes].fill_time = time_;
+  host.get_line(position / kLineBytes).fill_time = time_;
 }
 
 void IncoherentMemory::land_buffered_word(const BufferedWord& word) {
@@ -276,8 +276,8 @@ void IncoherentMemory::write_back(HostState& host, std::uint64_t line_index) {
 void IncoherentMemory::complete_flush(HostState& host, std::uint64_t line_index,
                                       std::uint64_t earliest_time) {
   write_back(host, line_index);
-  CachedLine& line = host.lines[line_index];
-  line = {std::max(line.fill_time, earliest_time), random_.draw_percent(60)};
+  CachedLine& line = host.get_line(line_index);
+  line = {std::max<std::uint64_t>(line.fill_time, earliest_time), random_.draw_percent(60)};
 }
 
 void IncoherentMemory::flush_line(const std::byte* address) {
@@ -312,9 +312,9 @@ IncoherentMemory::Line IncoherentMemory::load_line(HostState& host, std::uint64_
   if (const auto dirty = host.dirty_lines.find(line_index); dirty != host.dirty_lines.end()) {
     return dirty->second.words;
   }
-  CachedLine& cached = host.lines[line_index];
+  CachedLine& cached = host.get_line(line_index);
   if (!cached.is_present || random_.draw_percent(eviction_percent_)) cached = {time_, true};
-  cached.fill_time = std::min(cached.fill_time, host.loss_time.value_or(kAllOnes));
+  cached.fill_time = std::min<std::uint64_t>(cached.fill_time, host.loss_time.value_or(kAllOnes));
   if (Line line{}; host.word_after_loss) {
     line.fill(*host.word_after_loss);
     return line;

@@ -67,16 +67,23 @@ class IncoherentMemory {
 
   struct CachedLine {
     // The line holds the device's contents as of this time. It never decreases.
-    std::uint64_t fill_time = 0;
-    bool is_present = false;
+    std::uint64_t fill_time : 63 = 0;
+    bool is_present : 1 = false;
   };
   struct DirtyLine {
     Incarnation writer;
     Line words;
   };
   struct HostState {
+    // Flushes cover long ranges, which an entry for each line would make slow.
+    static constexpr std::size_t kLinesPerChunk = 64;
+
+    CachedLine& get_line(std::uint64_t index) {
+      return line_chunks[index / kLinesPerChunk][index % kLinesPerChunk];
+    }
+
     std::uint64_t boot_count = 0;
-    std::unordered_map<std::uint64_t, CachedLine> lines;
+    std::unordered_map<std::uint64_t, std::array<CachedLine, kLinesPerChunk>> line_chunks;
     std::map<std::uint64_t, DirtyLine> dirty_lines;
     std::vector<Process*> processes;
     // Set once the host has lost the device.
