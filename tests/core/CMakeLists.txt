@@ -1,1 +1,1 @@
-rackpool_add_test_program(core_test rackpool_core)
+rackpool_add_test_program(core_test rackpool_core rackpool_load)

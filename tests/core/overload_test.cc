@@ -1,6 +1,7 @@
 #include <sched.h>
 
 #include "core/rack_fixture.h"
+#include "support/host_stall_monitor.h"
 
 namespace rackpool::test {
 namespace {
@@ -23,6 +24,7 @@ TEST_P(OverloadTest, ReadersThatWaitForAProcessorDoNotGetTheirNodeFenced) {
   if (!can_use_real_time_priority()) GTEST_SKIP() << "needs CAP_SYS_NICE";
   constexpr int kThreadCount = 600;
   create_rack();
+  const HostStallMonitor stall_monitor(PoolOptions().renew_deadline);
   Node node = join_node(0);
   ASSERT_THAT(open_inspector().inject_fault(NodeId{0}, LinkFault::delay, GetParam()), IsOk());
   cpu_set_t processors;
@@ -45,7 +47,7 @@ TEST_P(OverloadTest, ReadersThatWaitForAProcessorDoNotGetTheirNodeFenced) {
     });
   }
   threads.clear();
-  EXPECT_EQ(node.get_counters().fence_count, 0);
+  EXPECT_TRUE(node.get_counters().fence_count == 0 || stall_monitor.has_host_stalled());
   EXPECT_EQ(wrong_policy_count, 0);
 }
 

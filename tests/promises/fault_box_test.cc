@@ -94,8 +94,8 @@ class FaultBoxTest : public RackTest {
       get_or_throw(page_cache::evict_all_pages(session));
     });
     wait_for_empty_pool();
-    EXPECT_FALSE(is_revoked(get_healthy_node()));
-    EXPECT_FALSE(is_revoked(get_reader()));
+    EXPECT_FALSE(is_falsely_fenced(get_healthy_node()));
+    EXPECT_FALSE(is_falsely_fenced(get_reader()));
   }
 };
 

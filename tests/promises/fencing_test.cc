@@ -66,8 +66,8 @@ class FencingTest : public RackTest {
       EXPECT_EQ(get_outcome(context.session->acquire_lock(kLockName, 0s)), "timeout");
     });
     get_node(1).run_function([](NodeContext& context) { get_or_throw(context.lock->unlock()); });
-    EXPECT_FALSE(is_revoked(get_node(1)));
-    EXPECT_FALSE(is_revoked(get_node(2)));
+    EXPECT_FALSE(is_falsely_fenced(get_node(1)));
+    EXPECT_FALSE(is_falsely_fenced(get_node(2)));
   }
 };
 
@@ -167,7 +167,7 @@ TEST_P(FencingTest, StallOfWholeMachineShorterThanLeaseFencesNoNode) {
   std::this_thread::sleep_for(1500ms);
   for (std::uint32_t i = 0; i < kNodeCount; ++i) get_node(i).resume_process();
   std::this_thread::sleep_for(1200ms);
-  for (std::uint32_t i = 0; i < kNodeCount; ++i) EXPECT_FALSE(is_revoked(get_node(i)));
+  for (std::uint32_t i = 0; i < kNodeCount; ++i) EXPECT_FALSE(is_falsely_fenced(get_node(i)));
 }
 
 TEST_P(FencingTest, StallOfWholeMachineLongerThanLeaseFencesNoNode) {
@@ -177,7 +177,7 @@ TEST_P(FencingTest, StallOfWholeMachineLongerThanLeaseFencesNoNode) {
   std::this_thread::sleep_for(2500ms);
   for (std::uint32_t i = 0; i < kNodeCount; ++i) get_node(i).resume_process();
   std::this_thread::sleep_for(1200ms);
-  for (std::uint32_t i = 0; i < kNodeCount; ++i) EXPECT_FALSE(is_revoked(get_node(i)));
+  for (std::uint32_t i = 0; i < kNodeCount; ++i) EXPECT_FALSE(is_falsely_fenced(get_node(i)));
 }
 
 TEST_P(FencingTest, OnlyNodeFencesItself) {

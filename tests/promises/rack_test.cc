@@ -59,6 +59,7 @@ void RackTest::start_rack(std::uint32_t joined_count, PoolOptions options, bool 
     get_or_throw(create_pool(directory_ / "pool", options));
   }
   inspector_.emplace(get_or_throw(Inspector::open(location)));
+  stall_monitor_.emplace(options.renew_deadline);
   for (std::uint32_t id = 0; id < joined_count; ++id) join_node(id);
 }
 

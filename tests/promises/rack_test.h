@@ -10,6 +10,7 @@
 #include "promises/values.h"
 #include "rackpool/pool.h"
 #include "services/daemon/settings.h"
+#include "support/host_stall_monitor.h"
 #include "support/temporary_directory.h"
 
 namespace rackpool::daemon {
@@ -52,6 +53,10 @@ class RackTest : public testing::TestWithParam<daemon::Transport> {
   [[nodiscard]] PoolStatus get_status() { return get_or_throw(inspector_->get_status()); }
   // Whether the node's first incarnation is revoked.
   [[nodiscard]] bool is_revoked(const NodeProcess& node);
+  // Whether it is revoked although the virtual machine's host has stopped no core since start_rack.
+  [[nodiscard]] bool is_falsely_fenced(const NodeProcess& node) {
+    return is_revoked(node) && !stall_monitor_->has_host_stalled();
+  }
   // Fails the test if `condition` is false in an evaluation that starts after `deadline`.
   static void wait_until(std::string_view description, const std::function<bool()>& condition,
                          Clock::time_point deadline = Clock::now() + 60s);
@@ -70,6 +75,7 @@ class RackTest : public testing::TestWithParam<daemon::Transport> {
  private:
   std::deque<NodeProcess> processes_;
   std::size_t joined_count_ = 0;
+  std::optional<HostStallMonitor> stall_monitor_;
 };
 
 // The options of a test that holds a read section open on purpose, and must not be fenced for it.

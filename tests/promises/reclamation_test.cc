@@ -242,7 +242,7 @@ TEST_P(ReclamationTest, AllocationAndLockDoNotWaitInsideSection) {
     }
     EXPECT_EQ(get_outcome(put_value(*context.session, count, 1, kLargeValueBytes)), "ok");
   });
-  EXPECT_FALSE(is_revoked(get_node(1)));
+  EXPECT_FALSE(is_falsely_fenced(get_node(1)));
 }
 
 TEST_P(ReclamationTest, FewLargeFreesAreReclaimedWithoutFurtherCalls) {

@@ -40,11 +40,16 @@ std::uint64_t get_accessed_bytes(NodeContext& context) {
 }
 
 void insert_keys(NodeProcess& node, std::uint32_t key_count, std::size_t value_bytes) {
-  node.run_function([=](NodeContext& context) {
-    for (std::uint32_t key = 0; key < key_count; ++key) {
-      get_or_throw(put_value(*context.session, key, key + 1, value_bytes));
-    }
-  });
+  // The timeout of run_function detects a hang, and must not depend on the rate of millions of
+  // puts.
+  constexpr std::uint32_t kKeysPerCall = 250'000;
+  for (std::uint32_t first_key = 0; first_key < key_count; first_key += kKeysPerCall) {
+    node.run_function([=](NodeContext& context) {
+      for (auto key = first_key; key < std::min(first_key + kKeysPerCall, key_count); ++key) {
+        get_or_throw(put_value(*context.session, key, key + 1, value_bytes));
+      }
+    });
+  }
 }
 
 // Overwrites random keys until the node is fenced or the test ends.

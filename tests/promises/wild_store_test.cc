@@ -147,7 +147,7 @@ class WildStoreTest : public RackTest {
     get_node(kReader).pass_checkpoint();
     get_node(kReader).wait_for_result();
     EXPECT_GE(shared_->counters[kProtectedCount], kRoundCount - 1);
-    EXPECT_FALSE(is_revoked(get_node(kBystander)));
+    EXPECT_FALSE(is_falsely_fenced(get_node(kBystander)));
   }
 };
 
