@@ -1,7 +1,7 @@
 """Runs jobs side by side, longest first, within the machine's cores and memory.
 
-A job in real time reserves cores for its bursts. Jobs in virtual time run at idle priority on the
-cores that the others leave unused on average, so they delay no deadline.
+A job in real time reserves its mean load, and more if it has a deadline. Jobs in virtual time run
+at idle priority on the cores that the others leave unused on average, so they delay no deadline.
 """
 
 import collections
@@ -14,10 +14,11 @@ from costs import Cost
 from execution import Result, run_job
 from jobs import Job
 
-# A job in real time reserves this multiple of its mean load.
-BURST_FACTOR = 1.5
-MIN_CORE_COUNT = 0.75
-MIN_CORE_COUNT_WITH_DEADLINE = 2
+MIN_CORE_COUNT = 0.5
+# A job with a deadline reserves this multiple, because its load comes in bursts.
+DEADLINE_FACTOR = 2
+# Jobs in real time leave this many cores unreserved, unless one needs them itself.
+SPARE_CORE_COUNT = 1
 # The other half is for the pools in /dev/shm and for the many small processes.
 MEMORY_GIB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / (1 << 30) / 2
 
@@ -30,18 +31,14 @@ class Demand:
     memory_gib: float
 
 
-def compute_demand(job: Job, cost: Cost, core_count: int, memory_gib: float) -> Demand:
-    """Limits each figure to the machine's, so that every job can run alone."""
-    if job.is_exclusive:
-        return Demand(job, core_count, core_count, memory_gib)
+def compute_demand(job: Job, cost: Cost) -> Demand:
     if job.uses_virtual_time:
         reserved_count, mean_count = 0.0, max(cost.mean_core_count, job.declared_core_count, 1)
     else:
         mean_count = cost.mean_core_count
-        reserved_count = max(BURST_FACTOR * mean_count, job.declared_core_count,
-                             MIN_CORE_COUNT_WITH_DEADLINE if job.has_deadline else MIN_CORE_COUNT)
-    return Demand(job, min(reserved_count, core_count), min(mean_count, core_count),
-                  min(cost.memory_gib, memory_gib))
+        factor = DEADLINE_FACTOR if job.has_deadline else 1
+        reserved_count = max(factor * max(mean_count, MIN_CORE_COUNT), job.declared_core_count)
+    return Demand(job, reserved_count, mean_count, cost.memory_gib)
 
 
 def run_jobs(jobs: list[Job], costs: dict[str, Cost], core_count: int,
@@ -52,17 +49,19 @@ def run_jobs(jobs: list[Job], costs: dict[str, Cost], core_count: int,
     for job in sorted(jobs, key=lambda job: -costs.get(job.name, Cost()).duration_s):
         queue = (exclusive if job.is_exclusive
                  else virtual_time if job.uses_virtual_time else real_time)
-        queue.append(compute_demand(job, costs.get(job.name, Cost()), core_count, memory_gib))
+        queue.append(compute_demand(job, costs.get(job.name, Cost())))
     running: dict[Future[Result], Demand] = {}
 
     def can_start(demand: Demand) -> bool:
+        if not running:
+            return True
         demands = [demand, *running.values()]
-        if demand.job.is_exclusive:
-            return not running
-        used_core_count = sum(entry.mean_core_count if demand.job.uses_virtual_time
-                              else entry.reserved_core_count for entry in demands)
-        return (used_core_count <= core_count
-                and sum(entry.memory_gib for entry in demands) <= memory_gib)
+        reserved_core_count = sum(entry.reserved_core_count for entry in demands)
+        return ((demand.job.uses_virtual_time
+                 or reserved_core_count + SPARE_CORE_COUNT <= core_count)
+                and sum(entry.mean_core_count for entry in demands) <= core_count
+                and sum(entry.memory_gib for entry in demands) <= memory_gib
+                and not any(entry.job.is_exclusive for entry in demands))
 
     executor = ThreadPoolExecutor(max_workers=len(jobs) + 1)
     while real_time or virtual_time or exclusive or running:

@@ -29,8 +29,7 @@ def build_clients(tmp_path, *definitions):
     shutil.copytree(CLIENTS, tmp_path / "project")
     run_program("cmake", "-S", tmp_path / "project", "-B", tmp_path / "build", "-GNinja",
                 *definitions)
-    run_program("chrt", "--idle", "0", "cmake", "--build", tmp_path / "build", "--parallel",
-                str(min(os.cpu_count(), 8)), CCACHE_BASEDIR=tmp_path)
+    run_program("cmake", "--build", tmp_path / "build", CCACHE_BASEDIR=tmp_path)
     return tmp_path / "build"
 
 
@@ -74,6 +73,7 @@ def test_python_example(prefix, rack):
     assert rack.get_value("count") == b"8"
 
 
+@pytest.mark.exclusive
 def test_fetch_content_builds_only_the_core(rack, tmp_path):
     repository = tmp_path / "repository"
     for name in ("cmake", "include", "packaging", "src"):
