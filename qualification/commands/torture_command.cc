@@ -155,13 +155,15 @@ class TortureCommand : public Command {
 
   // "all" stands for the kinds that this run can inject.
   Status select_faults(bool is_recording) {
-    const FaultKind last_kind = is_recording                      ? FaultKind::leave
-                                : options_.has_own_pool_process() ? FaultKind::pool_restart
-                                                                  : FaultKind::whole_rack;
+    const auto is_possible = [&](FaultKind kind) {
+      if (is_recording) return kind <= FaultKind::leave;
+      if (kind == FaultKind::executor) return options_.has_own_executor();
+      return kind != FaultKind::pool_restart || options_.has_own_pool_process();
+    };
     for (const std::string& name : fault_names_) {
       torture::FaultKindSet kinds;
       for (std::size_t kind = 0; kind < kInjectedFaultKindCount; ++kind) {
-        kinds[kind] = (name == "all" && static_cast<FaultKind>(kind) <= last_kind) ||
+        kinds[kind] = (name == "all" && is_possible(static_cast<FaultKind>(kind))) ||
                       name == to_string(static_cast<FaultKind>(kind));
       }
       if (kinds.none() && name != "none") {

@@ -28,6 +28,10 @@ Status validate_options(const RunOptions& options, bool is_whole_rack) {
     return make_error(ErrorCode::invalid_argument,
                       "the fault pool-restart needs --transport tcp or native");
   }
+  if (options.faults.has_kind(FaultKind::executor) && !options.has_own_executor()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the fault executor needs --transport file or native");
+  }
   if (!options.faults.has_kind(FaultKind::quarter_rack) &&
       !options.faults.has_kind(FaultKind::whole_rack)) {
     return {};

@@ -98,6 +98,15 @@ TEST_F(FenceTest, RequiresFenceOfPausedNodeUnlessAllNodesPause) {
   expect_no_violation();
 }
 
+TEST_F(FenceTest, SectionAgesOnlyOutsideAPauseOfAllNodes) {
+  add_samples();
+  add_fault(FaultKind::whole_rack, 0, 1500, 4000);
+  add_fault(FaultKind::stuck_reader, 0, 1000, 4100);
+  expect_no_violation();
+  add_fault(FaultKind::stuck_reader, 1, 1000, 5600);
+  expect_violation(Check::fence_deadline);
+}
+
 TEST_F(FenceTest, RejectsAnswerAfterRevocation) {
   add_fault(FaultKind::delay, 0, 1000, 2100);
   add_revocation(0, 2000);

@@ -23,7 +23,7 @@ class FenceChecker {
       if (fault.injection_start == kMaxTimestamp) continue;
       if (fault.kind == FaultKind::whole_rack) {
         outages_.emplace(fault.injection_start, find_outage_end(fault));
-      } else if (fault.kind != FaultKind::quarter_rack && fault.kind != FaultKind::pool_restart) {
+      } else if (fault.kind < FaultKind::quarter_rack || fault.kind >= FaultKind::external) {
         faults_by_node_[fault.node].push_back(&fault);
       }
     }
@@ -74,12 +74,16 @@ class FenceChecker {
     return std::clamp(first_join, outage.heal_start, outage.heal_end + lease_ns_);
   }
 
-  // Whether all nodes were being failed at `time`. A pause of all nodes counts against no lease.
-  [[nodiscard]] bool is_in_outage(Timestamp time) const {
-    return std::ranges::any_of(timeline_.get_faults(), [&](const Fault& fault) {
-      return fault.kind == FaultKind::whole_rack && fault.injection_start <= time &&
-             time <= fault.injection_end;
-    });
+  // Returns for how long `fault` lasted while the whole rack had not failed.
+  [[nodiscard]] Timestamp get_duration_outside_outages(const Fault& fault) const {
+    Timestamp duration = fault.heal_start - fault.injection_end;
+    for (const Fault& outage : timeline_.get_faults()) {
+      if (outage.kind != FaultKind::whole_rack) continue;
+      duration -= std::max<Timestamp>(std::min(fault.heal_start, outage.heal_end) -
+                                          std::max(fault.injection_end, outage.injection_start),
+                                      0);
+    }
+    return duration;
   }
 
   [[nodiscard]] bool is_fatal(const Fault& fault) const {
@@ -87,11 +91,11 @@ class FenceChecker {
       case FaultKind::kill:
       case FaultKind::cut:
         return true;
+      // A pause of all nodes counts against no lease.
       case FaultKind::pause:
-        if (is_in_outage(fault.injection_start)) return false;
-        [[fallthrough]];
-      case FaultKind::stall:
       case FaultKind::stuck_reader:
+        return get_duration_outside_outages(fault) >= lease_ns_;
+      case FaultKind::stall:
       case FaultKind::external_outage:
         return fault.heal_start - fault.injection_end >= lease_ns_;
       default:

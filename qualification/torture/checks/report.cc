@@ -29,7 +29,7 @@ constexpr std::array<CheckDescription, kCheckCount> kDescriptions{{
     {"lock_exclusion", "P4", "A lock has one holder, and its tokens rise"},
     {"pool_consistency", "P5", "The index and the segments are consistent"},
     {"leak", "P5", "Every byte is free after the last erase"},
-    {"damage_containment", "P6", "Wild stores reach only a node's last 100 ms"},
+    {"damage_containment", "P6", "Wrong requests reach only a node's last 100 ms"},
     {"liveness", "P6", "No node crashes, blocks or fails undocumented"},
     {"tenant_isolation", "P7", "No tenant receives another tenant's bytes"},
     {"page_bytes", "P2 P7", "The page cache returns the source's bytes"},

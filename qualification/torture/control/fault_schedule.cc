@@ -7,6 +7,7 @@
 
 #include "core/base/errors.h"
 #include "qualification/torture/checks/history_checker.h"
+#include "qualification/torture/control/executor_search.h"
 
 namespace rackpool::torture {
 
@@ -31,6 +32,7 @@ Status FaultSchedule::run(Duration duration) {
   const std::int64_t wave_interval_ns = std::min<Duration>(duration / 4, 20s).count();
   const Duration mean_interval(static_cast<std::int64_t>(1e9 / options_.faults_per_s));
   Timestamp next_wave = get_timestamp() + wave_interval_ns;
+  if (options_.has_kind(FaultKind::executor)) next_executor_fault_ = get_timestamp();
   // However slow the machine is, a run has the first failure of each correlated kind.
   for (std::uint64_t wave_count = 0; get_timestamp() < end || wave_count < 3;) {
     const Duration interval = random_.draw_between(0s, 2 * mean_interval);
@@ -48,6 +50,7 @@ Status FaultSchedule::run(Duration duration) {
     RACKPOOL_TRY(wait_until(get_timestamp() + Duration(100ms).count()));
     RACKPOOL_TRY(inject_single_fault());
   }
+  next_executor_fault_ = kMaxTimestamp;
   return wait_for_fault_ends();
 }
 
@@ -60,6 +63,7 @@ Status FaultSchedule::wait_until(Timestamp time, const std::function<bool()>& is
   for (;;) {
     RACKPOOL_TRY(context_.check_running());
     RACKPOOL_TRY(context_.injector.end_due_faults(get_timestamp()));
+    if (get_timestamp() >= next_executor_fault_) fail_executor();
     if (get_timestamp() >= next_crash_check_) {
       next_crash_check_ = get_timestamp() + Duration(500ms).count();
       context_.supervisor.reap_all_nodes();
@@ -204,6 +208,20 @@ Status FaultSchedule::restart_pool_process() {
   }
   context_.history.append(records);
   return {};
+}
+
+// Faults are at least a lease apart, so that no deadline contains two.
+void FaultSchedule::fail_executor() {
+  Record record = context_.injector.make_fault_record(0, FaultKind::executor);
+  const std::vector<pid_t> executors = list_executors(context_.rack_directory);
+  for (const pid_t executor : executors)
+    ::kill(executor, executor_fault_count_ % 2 == 0 ? SIGKILL : SIGSTOP);
+  record.end = get_timestamp();
+  next_executor_fault_ =
+      record.end + random_.draw_between(pool_.lease_duration, 2 * pool_.lease_duration).count();
+  if (executors.empty()) return;
+  ++executor_fault_count_;
+  context_.history.append(record);
 }
 
 Status FaultSchedule::end_all_faults() {

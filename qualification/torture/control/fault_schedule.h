@@ -29,6 +29,7 @@ class FaultSchedule {
     const Observer& observer;
     const HistoryWriter& history;
     std::filesystem::path history_directory;
+    std::filesystem::path rack_directory;
     // Returns an error if the run must end early.
     std::function<Status()> check_running;
     // Kills the pool process and starts it again. Required for FaultKind::pool_restart.
@@ -48,6 +49,8 @@ class FaultSchedule {
   [[nodiscard]] Status fail_quarter_rack(bool may_retry = true);
   [[nodiscard]] Status fail_whole_rack();
   [[nodiscard]] Status restart_pool_process();
+  // Kills or pauses the executor, in turns.
+  void fail_executor();
   [[nodiscard]] Status end_all_faults();
   [[nodiscard]] Status inject_wave(std::uint64_t index);
   [[nodiscard]] Result<std::optional<std::uint32_t>> trigger_recovery();
@@ -70,6 +73,8 @@ class FaultSchedule {
   std::vector<FaultKind> pending_kinds_;
   std::uint64_t round_count_ = 0;
   std::uint64_t outage_count_ = 0;
+  std::uint64_t executor_fault_count_ = 0;
+  Timestamp next_executor_fault_ = kMaxTimestamp;
   Timestamp next_crash_check_ = 0;
 };
 

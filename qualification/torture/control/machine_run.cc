@@ -148,9 +148,10 @@ Status MachineRun::inject_faults() {
   const auto check_load_running = [this] {
     return is_duration_over ? make_error(ErrorCode::io_error, "ended by SIGUSR1") : check_running();
   };
-  return FaultSchedule({supervisor_, injector_, observer_, history_, options_.history_directory,
-                        check_load_running, restart_pool},
-                       options_.faults)
+  return FaultSchedule(
+             {supervisor_, injector_, observer_, history_, options_.history_directory,
+              get_checked(options_.location).rack_directory, check_load_running, restart_pool},
+             options_.faults)
       .run(options_.duration);
 }
 

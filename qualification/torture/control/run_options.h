@@ -16,7 +16,7 @@ struct RunOptions {
   Duration duration = std::chrono::minutes(1);
   LoadOptions load;
   FaultOptions faults;
-  // A directory that is new or empty. If it is not set, the history is discarded as it is checked.
+  // A directory that is new or empty. If it is not set, only a failed run keeps its history.
   std::filesystem::path history_directory;
   // An existing pool that holds no data. If it is not set, the run creates one from `pool`.
   std::optional<PoolLocation> location;
@@ -26,6 +26,9 @@ struct RunOptions {
 
   [[nodiscard]] bool has_own_pool_process() const {
     return !location && transport != daemon::Transport::file;
+  }
+  [[nodiscard]] bool has_own_executor() const {
+    return !location && transport != daemon::Transport::tcp;
   }
 };
 

@@ -126,11 +126,13 @@ enum class FaultKind : std::uint8_t {
   quarter_rack,
   whole_rack,
   pool_restart,
+  // The executor of a `file` or `native` pool is killed or paused, which must fence no node.
+  executor,
   // Injected by another program. It may cause a fence; an outage must cause one.
   external,
   external_outage,
 };
-inline constexpr std::size_t kInjectedFaultKindCount = 11;
+inline constexpr std::size_t kInjectedFaultKindCount = 12;
 
 struct Record {
   Timestamp start = 0;

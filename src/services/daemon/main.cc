@@ -158,10 +158,8 @@ class Daemon {
         settings_(std::move(settings)),
         image_services_(node_, location_, layout_, settings_) {
     if (!settings_.pool_address.empty()) return;
-    host_supervisor_.emplace(
-        location_.rack_directory / "pool", settings_.fence_agent,
-        [](const std::string& message) { spdlog::warn("{}", message); },
-        RackLayout{location_.rack_directory}.get_pool_process().directory);
+    host_supervisor_.emplace(location_.rack_directory / "pool", settings_.fence_agent,
+                             [](const std::string& message) { spdlog::warn("{}", message); });
   }
 
   // Ends the process if the node can never join.

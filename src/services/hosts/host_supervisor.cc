@@ -34,8 +34,7 @@ std::string describe_silent_host(const SilentHost& host) {
                      " is off: ", kStateTexts.at(to_integer(host.state)).reason, host.other_name);
 }
 
-HostSupervisor::HostSupervisor(std::filesystem::path pool_file, FenceAgent agent, Logger log,
-                               const std::filesystem::path&)
+HostSupervisor::HostSupervisor(std::filesystem::path pool_file, FenceAgent agent, Logger log)
     : pool_file_(std::move(pool_file)), agent_(std::move(agent)), log_(std::move(log)) {
   worker_.start("pool-hosts", ThreadPriority::recovery, [this] { return poll_hosts(); });
 }

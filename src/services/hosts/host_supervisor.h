@@ -19,8 +19,7 @@ class HostSupervisor {
   // It is called from several threads.
   using Logger = std::function<void(const std::string& message)>;
 
-  HostSupervisor(std::filesystem::path pool_file, FenceAgent agent, Logger log,
-                 const std::filesystem::path& = {});
+  HostSupervisor(std::filesystem::path pool_file, FenceAgent agent, Logger log);
   ~HostSupervisor() { stop_source_.request_stop(); }
 
   [[nodiscard]] std::vector<native::SilentHost> list_silent_hosts() const;
