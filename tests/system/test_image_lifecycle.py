@@ -195,8 +195,6 @@ def test_new_image_displaces_unused_ones_and_is_fetched_once(make_rack, registry
         container.communicate(b"\n", timeout=60)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="On a loaded machine, the running image sometimes ranks below the job's.")
 def test_finished_jobs_do_not_displace_a_running_container(make_rack, registry):
     rack = make_rack(nodes=1, pool_size="128MiB")
     service, *jobs = (push_shell_image(registry, build_data_layer(seed, 44), name=f"app{seed}")

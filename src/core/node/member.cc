@@ -39,7 +39,7 @@ Member::Member(Attachment attachment, MemberResources resources, const Layout& p
       signals(port, layout, membership.get_sections()),
       segments(port, layout, runtime),
       heap(port, layout, segments, membership.get_sections(), [this] { sealing.wake(); }),
-      page_usage(port, layout, membership.get_sections()),
+      page_usage(port, layout, runtime, membership.get_sections()),
       stamps(std::move(resources.stamps)),
       locks(port, layout, layout.locks),
       load_locks(port, layout, layout.load_locks),

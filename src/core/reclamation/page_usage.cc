@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-
 namespace rackpool {
 namespace {
 
@@ -22,10 +21,13 @@ std::uint64_t decode_protection(std::uint64_t word) {
 
 }  // namespace
 
-PageUsage::PageUsage(Port& port, const Layout& layout, const SectionTable& sections)
+PageUsage::PageUsage(Port& port, const Layout& layout, Runtime& runtime,
+                     const SectionTable& sections)
     : port_(port),
       layout_(layout),
+      runtime_(runtime),
       sections_(sections),
+      timeline_(layout.parameters.tick_interval),
       refresh_interval_epochs_(layout.parameters.renew_deadline / layout.parameters.tick_interval),
       correlation_epochs_(std::max<std::uint64_t>(refresh_interval_epochs_ / 10, 2)) {}
 
@@ -115,12 +117,11 @@ bool PageUsage::take_first_pass(std::uint64_t position_hash) {
 
 void PageUsage::protect_segment(SegmentId segment, Duration duration,
                                 std::optional<Duration> use_age) {
-  const auto count_ticks = [this](Duration interval) -> std::uint64_t {
-    return std::max(interval, Duration{}) / layout_.parameters.tick_interval;
-  };
+  const std::uint64_t tick_count =
+      std::max(duration, Duration{}) / layout_.parameters.tick_interval;
   const PoolOffset offset = layout_.get_usage_offset(segment);
   const std::uint64_t epoch = get_epoch();
-  const std::uint64_t end_epoch = std::min(epoch + count_ticks(duration), kEpochMask);
+  const std::uint64_t end_epoch = std::min(epoch + tick_count, kEpochMask);
   update_word(offset + kWordBytes, [end_epoch](std::uint64_t word) {
     return encode_protection(std::max(decode_protection(word), end_epoch));
   });
@@ -130,7 +131,8 @@ void PageUsage::protect_segment(SegmentId segment, Duration duration,
     // For an unmarked segment, choose_coldest adds kUnusedSegmentAge to the stored age.
     const bool is_reused = (word & kReusedBit) != 0 || *use_age < kUnusedSegmentAge;
     const Duration stored_age = is_reused ? *use_age : *use_age - kUnusedSegmentAge;
-    const std::uint64_t use_epoch = epoch - std::min(epoch, count_ticks(stored_age));
+    const std::uint64_t use_epoch =
+        timeline_.estimate_past_epoch(runtime_.get_time(), epoch, stored_age);
     return (word & kFlagMask) | (is_reused ? kReusedBit : 0) |
            std::max(use_epoch, get_use_epoch(word));
   });

@@ -16,13 +16,14 @@
 #include "core/fabric/port.h"
 #include "core/heap/segment_state.h"
 #include "core/membership/section_table.h"
+#include "core/reclamation/epoch_timeline.h"
 
 namespace rackpool {
 
 // Thread-safe.
 class PageUsage {
  public:
-  PageUsage(Port& port, const Layout& layout, const SectionTable& sections);
+  PageUsage(Port& port, const Layout& layout, Runtime& runtime, const SectionTable& sections);
 
   // This node has claimed `segment` for pages and has not stored into it yet. The pool has about
   // `page_segment_count` others.
@@ -62,7 +63,9 @@ class PageUsage {
 
   Port& port_;
   const Layout& layout_;
+  Runtime& runtime_;
   const SectionTable& sections_;
+  EpochTimeline timeline_;
   // The rack refreshes a reused segment's epoch at most this often.
   const std::uint64_t refresh_interval_epochs_;
   // Hits this soon after an insert into the same segment belong to the read that loaded it.
