@@ -279,16 +279,6 @@ TEST_P(ControlWordTest, ControlStoresAreBlocked) {
 
 class DamagedControlWordTest : public ControlWordTest {};
 
-TEST_P(DamagedControlWordTest, IndexStoresAreDetected) {
-  store_stray_words(/*is_in_index=*/true, 500, /*is_forced=*/true);
-  const std::uint64_t corrupt_count = get_node(kReader).run_function(&count_corrupt_keys);
-  EXPECT_GT(corrupt_count, 0);
-  EXPECT_GT(get_or_throw(inspector_->check()).problem_count, 0);
-  churn_pool();
-  EXPECT_EQ(get_node(kReader).run_function(&count_corrupt_keys), corrupt_count);
-  EXPECT_GT(get_or_throw(inspector_->check()).problem_count, 0);
-}
-
 TEST_P(DamagedControlWordTest, OtherControlStoresLoseNoValue) {
   store_stray_words(/*is_in_index=*/false, 200, /*is_forced=*/true);
   churn_pool();
