@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/node/access.h"
 #include "page_cache/page_fixture.h"
 
@@ -126,12 +128,12 @@ TEST_F(StarvedLoaderTest, WaiterOnBusyCoresTakesOverOnlyIfItStaysThreeTimesFaste
   EXPECT_FALSE(is_taken_over(holder_runtime, waiter_runtime, 1500ms));
 }
 
-// A known issue. The expected failure depends on timing, so it is reported as a skip.
+// A known issue, so the assertion is expected to fail.
 TEST_F(StarvedLoaderTest, WaiterOnBusyCoresDoesNotTakeOverAfterTwoHighMeasurements) {
   SharedCoreRuntime holder_runtime(0.09, 0.09, 20ms);
   TransientShareRuntime waiter_runtime;
-  if (is_taken_over(holder_runtime, waiter_runtime, 3s))
-    GTEST_SKIP() << "expected failure: the waiter took the load lock after two measurements";
+  const bool has_taken_over = is_taken_over(holder_runtime, waiter_runtime, 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_taken_over), "has_taken_over");
 }
 
 TEST_F(StarvedLoaderTest, WaiterOnBusyCoresThatStaysFiveTimesFasterTakesOver) {

@@ -12,5 +12,5 @@ def expect_promise(condition, message):
         raise PromiseViolation(message)
 
 
-def mark_known_issue(reason, strict=True):
-    return pytest.mark.xfail(raises=PromiseViolation, reason=reason, strict=strict)
+def mark_known_issue(reason):
+    return pytest.mark.xfail(raises=PromiseViolation, reason=reason)

@@ -54,8 +54,8 @@ def list_processes(text):
 
 @contextmanager
 def block_fsync(pid):
-    tracer = subprocess.Popen(["strace", "-f", "-o", os.devnull, "-e", "trace=fsync", "-e",
-                               "inject=fsync:delay_enter=600s", "-p", str(pid)],
+    tracer = subprocess.Popen(["strace", "-f", "-o", os.devnull, "-e", "trace=fsync,fdatasync",
+                               "-e", "inject=fsync,fdatasync:delay_enter=600s", "-p", str(pid)],
                               stderr=subprocess.PIPE)
     try:
         assert b"attached" in tracer.stderr.readline()

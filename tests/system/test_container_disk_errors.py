@@ -53,8 +53,7 @@ def test_container_starts_after_a_failed_write_back(disk, rack, registry):
     assert subprocess.run(["sync", "--file-system", disk.mount_point]).returncode != 0
 
 
-@mark_known_issue("A volatile overlay returns any write-back error of its file system from fsync.",
-                  strict=False)
+@mark_known_issue("A volatile overlay returns any write-back error of its file system from fsync.")
 def test_fsync_in_a_running_container_ignores_an_unrelated_write_back_error(disk, rack, registry):
     container = start_shell(rack, push_shell_image(registry), f"read line; {WRITE_AND_SYNC}")
     fail_one_write_back(disk)

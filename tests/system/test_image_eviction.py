@@ -6,6 +6,7 @@ import random
 import subprocess
 import time
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
@@ -110,8 +111,8 @@ def test_evicted_page_of_small_gzip_members_refetches_one_span(make_rack, regist
     ("mount", 96, 1),
     ("mount", 24, 3),
     ("run", 96, 1),
-    pytest.param("run", 24, 3, id="small_starts", marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False,
+    pytest.param("run", 24, 4, id="small_starts", marks=pytest.mark.xfail(
+        raises=AssertionError, strict=True,
         reason="The load of a starting image of up to half of the pool counts as a use."))])
 def test_unread_pages_evict_no_running_image(make_rack, registry, command, unread_mib,
                                              unread_image_count):
@@ -125,11 +126,14 @@ def test_unread_pages_evict_no_running_image(make_rack, registry, command, unrea
     try:
         wait_until(lambda: rack.get_metrics()["rackpool_image_protected_bytes"] > 8 * MIB)
         assert get_resident_fraction(rack, "first") == 1
-        for image in unread_images:
-            if command == "mount":
+        if command == "mount":
+            for image in unread_images:
                 rack.mount_image(image, node=1, tenant="second")
-            else:
-                run_shell(rack, image, "exit 0", node=1, tenant="second")
+        else:
+            with ThreadPoolExecutor(unread_image_count) as executor:
+                list(executor.map(
+                    lambda image: run_shell(rack, image, "exit 0", node=1, tenant="second"),
+                    unread_images))
         assert get_resident_fraction(rack, "first") > 0.9
     finally:
         container.communicate()

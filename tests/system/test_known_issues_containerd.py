@@ -90,8 +90,8 @@ def check_not_immutable(root):
     assert not status[1] & STATX_ATTR_IMMUTABLE
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A layer is its own EROFS file system. Results depend on the kernel.")
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="A layer is its own EROFS file system.")
 @pytest.mark.parametrize("call", [list_file_with_du, open_for_direct_io, copy_file_range,
                                   read_inode_flags, check_not_immutable])
 def test_call_on_an_unmodified_file_works_as_on_overlayfs(make_rack, registry, call):

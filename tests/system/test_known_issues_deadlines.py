@@ -22,7 +22,7 @@ def test_first_lock_of_a_pool_returns_within_its_timeout(make_rack):
     assert time.monotonic() - start_time < 1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
+@pytest.mark.xfail(raises=AssertionError, strict=True,
                    reason="A waiting reader takes a load over after a stall of 10 s.")
 def test_page_is_loaded_once_while_its_loader_stalls(make_rack, start_client):
     rack = make_rack(1, "64MiB", None)
@@ -32,4 +32,4 @@ def test_page_is_loaded_once_while_its_loader_stalls(make_rack, start_client):
     second = start_client(rack, "read_page_with_stalled_loader")
     if second.read_line() != "ready":
         pytest.fail("the second reader did not join")
-    assert second.read_line(timeout_s=15) == TIMED_OUT
+    assert second.read_line(timeout_s=60) == TIMED_OUT

@@ -17,7 +17,7 @@ from test_tcp_fork_and_exit import LIBRARY
 
 
 @pytest.mark.deadline
-@mark_known_issue("An age omits at most a quarter of renew_deadline.", strict=False)
+@mark_known_issue("An age omits at most a quarter of renew_deadline.")
 def test_second_stall_of_all_nodes_does_not_count_against_a_lease(make_rack):
     rack = make_rack(2, "64MiB", None, renew_deadline="4s")
     observer, before = rack.get_node_status(0), rack.get_node_status(1)
@@ -37,7 +37,7 @@ def test_second_stall_of_all_nodes_does_not_count_against_a_lease(make_rack):
 
 @pytest.mark.deadline
 @pytest.mark.skipif(IS_SANITIZED, reason="the client cannot load a sanitized library")
-@mark_known_issue("An ending thread waits for at most 3 s.", strict=True)
+@mark_known_issue("An ending thread waits for at most 3 s.")
 def test_thread_frees_no_openssl_state_during_a_slow_cleanup(make_rack, tmp_path):
     rack, program = make_rack(1, "16MiB", transport="tcp"), tmp_path / "client"
     subprocess.run(["cc", "-o", program, "-I", SOURCE_DIRECTORY / "include",

@@ -1,7 +1,4 @@
-"""Known issues: calls that starve, miss a deadline, or get a healthy node fenced.
-
-No marker is strict, because each outcome depends on timing.
-"""
+"""Known issues: calls that starve, miss a deadline, or get a healthy node fenced."""
 
 import subprocess
 import time
@@ -16,7 +13,7 @@ CLIENT_SOURCE = "progress.cc"
 
 
 @pytest.mark.deadline
-@pytest.mark.xfail(raises=AssertionError, strict=False,
+@pytest.mark.xfail(raises=AssertionError, strict=True,
                    reason="Every TCP rack allows 1.5 s, not only one of over 64 nodes.")
 def test_small_tcp_rack_fences_open_section_after_renew_deadline(make_rack, start_client):
     rack = make_rack(2, "64MiB", "fast", transport="tcp")
@@ -26,7 +23,7 @@ def test_small_tcp_rack_fences_open_section_after_renew_deadline(make_rack, star
 
 
 @pytest.mark.deadline
-@pytest.mark.xfail(raises=AssertionError, strict=False,
+@pytest.mark.xfail(raises=AssertionError, strict=True,
                    reason="A fence takes several consecutive round trips after the deadline.")
 def test_slow_survivor_fences_paused_node_within_the_lease(make_rack):
     rack = make_rack(2, "64MiB", "fast", transport="tcp")
@@ -42,7 +39,7 @@ def test_slow_survivor_fences_paused_node_within_the_lease(make_rack):
 
 
 @pytest.mark.deadline
-@pytest.mark.xfail(raises=AssertionError, strict=False,
+@pytest.mark.xfail(raises=AssertionError, strict=True,
                    reason="Only running nodes measure the age of a lock's extension.")
 def test_first_node_takes_the_lock_of_a_long_dead_holder_at_once(make_rack):
     rack = make_rack(1, "64MiB", "fast")
@@ -57,7 +54,7 @@ def test_first_node_takes_the_lock_of_a_long_dead_holder_at_once(make_rack):
     assert time.monotonic() - start_time < 1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
+@pytest.mark.xfail(raises=AssertionError, strict=True,
                    reason="An export that lags behind atomic publishes is cancelled or fenced.")
 def test_very_slow_export_completes_beside_atomic_publishes(make_rack, start_client):
     assert run_slow_export(make_rack, start_client, "60ms") == 0

@@ -1,8 +1,10 @@
 """The scheduler of scripts/test.sh runs every job within its limits, and reports every failure."""
 
+import re
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -63,3 +65,11 @@ def test_outcome_of_a_job(script, timeout_s, outcome):
 
 def test_cost_table_is_valid():
     assert max(cost.duration_s for cost in read_costs().values()) > Cost().duration_s
+
+
+def test_every_expected_failure_is_strict():
+    """An expected failure that may also pass checks nothing."""
+    pattern = re.compile(r"\bstrict\s*=\s*(?!True\b)|pytest\.xfail\(|GTEST_SKIP.*expected failure")
+    assert [path for path in (SOURCE_DIRECTORY / "tests").rglob("*")
+            if path.suffix in (".py", ".cc") and path.name != Path(__file__).name
+            and pattern.search(path.read_text())] == []
