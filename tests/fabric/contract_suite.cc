@@ -331,6 +331,31 @@ CONTRACT_TEST(SealedPrefixRefusesItsOwner) {
   EXPECT_EQ(reader.load_fresh_bytes(boundary, 64), make_pattern(2, 64));
 }
 
+CONTRACT_TEST(WriteOnceSegmentAcceptsEachLineOnce) {
+  TestPort owner(fabric, runtime, 0);
+  TestPort reader(fabric, runtime, 1);
+  const PoolOffset offset = kGeometry.get_segment_offset(SegmentId{0});
+  const Permission open{owner.get_incarnation(), true, 1};
+  EXPECT_TRUE(owner.change_permission(0, {}, open));
+  owner.write_through(offset, make_pattern(1, 2 * kSealBytes));
+  EXPECT_TRUE(owner.change_permission(0, open, {}));
+  EXPECT_TRUE(owner.change_permission(0, {}, open));
+  // The range crosses a word of the executor's bitmap.
+  const PoolOffset first = offset + (8192 - kLineBytes);
+  for (const PoolOffset target : {offset, first, first})
+    owner.write_through(target, make_pattern(2, 2 * kLineBytes));
+  const std::array<std::uint64_t, kWordsPerLine> replacement{
+      0, 0, 0, 0, 0, 0, 0, get_overwrite_key(first)};
+  owner.write_through(first, std::as_bytes(std::span(replacement)));
+  EXPECT_TRUE(owner.change_permission(0, open, {open.owner, true, 1, kSealBytes}));
+  EXPECT_EQ(reader.load_word(first), 0U);
+  const std::uint64_t saved_word = reader.load_word(first + kLineBytes);
+
+  owner.write_through(first + kLineBytes, make_pattern(3, kLineBytes));
+  EXPECT_FALSE(owner.is_attached());
+  EXPECT_EQ(reader.load_word(first + kLineBytes), saved_word);
+}
+
 CONTRACT_TEST(RevokedPortIsSilentAndLosesItsSegments) {
   if (is_native()) GTEST_SKIP() << "NativeTest covers the quarantine";
   TestPort victim(fabric, runtime, 0);

@@ -82,14 +82,13 @@ def test_delayed_node_answers_no_sooner_than_its_delay(make_rack):
     assert rack.get_value("key") == b"value"
 
 
-def test_scribble_damages_only_the_node_that_issues_it(rack):
+def test_scribble_damages_no_value_and_fences_only_its_node(rack):
     for seed in range(8):
         rack.put_value("of-0", b"a" * 5000)
         rack.put_value("of-1", b"b" * 5000, node=1)
         rack.inject_fault("scribble", 1, seed=seed)
         assert rack.get_value("of-0", node=2) == b"a" * 5000
-        result = rack.run_command("get", "of-1", node=2, check=False)
-        assert (result.returncode, result.stdout) in ((0, b"b" * 5000), (EXIT_CORRUPT, b""))
+        assert rack.get_value("of-1", node=2) == b"b" * 5000
         wait_until(lambda: rack.run_command("get", "of-0", node=1, check=False).returncode == 0)
     assert rack.get_metrics(1)["rackpool_node_fences_total"] > 0
     assert rack.get_metrics(0)["rackpool_node_fences_total"] == 0

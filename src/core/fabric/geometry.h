@@ -66,10 +66,12 @@ static_assert(kMaxNodeCount == 1U << kNodeIdBits);
 struct Permission {
   static constexpr int kSealedShift = kIncarnationBits + 1;
   static constexpr int kLabelShift = 56;
+  // The bit of `label` for an owner that publishes nothing outside the sealed prefix.
+  static constexpr std::uint8_t kRewritableLabel = 16;
 
   Incarnation owner = Incarnation::none;
   bool is_writable = false;
-  // Eight bits for the layers above, which the fabric stores without interpreting them.
+  // Eight bits for the layers above, which the fabric interprets only in `is_write_once`.
   std::uint16_t label = 0;
   // The prefix that even the owner cannot write. A multiple of kSealBytes, and at most the
   // segment's size.
@@ -83,6 +85,11 @@ struct Permission {
   [[nodiscard]] constexpr std::uint64_t encode() const {
     return to_integer(owner) | std::uint64_t{is_writable} << kIncarnationBits |
            sealed_bytes / kSealBytes << kSealedShift | std::uint64_t{label} << kLabelShift;
+  }
+  // Whether the owner is denied other contents for a line that it has written since the segment
+  // became writable, unless they end with `get_overwrite_key`.
+  [[nodiscard]] constexpr bool is_write_once() const {
+    return label != 0 && (label & kRewritableLabel) == 0;
   }
   // Returns the size of the segment's prefix that `issuer` cannot write.
   [[nodiscard]] constexpr std::uint64_t get_read_only_bytes(Incarnation issuer,

@@ -53,6 +53,11 @@ struct LineWrite {
   Bytes bytes;
 };
 
+// The last word of a line that may replace one that its node has written before; see Permission.
+[[nodiscard]] constexpr std::uint64_t get_overwrite_key(PoolOffset line) {
+  return mix_bits(~to_integer(line));
+}
+
 // Returns the number of lines in `transfers`, which are LineReads or LineWrites.
 template <typename Transfer>
 [[nodiscard]] std::uint64_t count_lines(std::span<const Transfer> transfers) {

@@ -100,6 +100,7 @@ void Appender::discard_blocks(std::span<const Discarded> blocks) {
     if (is_refused && !may_be_sealed_) {
       fillers.reserve(blocks.size());
       fillers.push_back(make_filler_line(offset, bytes));
+      fillers.back().back() = get_overwrite_key(offset);
       writes.push_back({offset, std::as_bytes(std::span(fillers.back()))});
     }
     report_.garbage.push_back(

@@ -165,7 +165,10 @@ void SimulatedPool::apply_line_write(Incarnation issuer, PoolOffset offset, Byte
            std::memcmp(device_.get_address(offset), line.data(), line.size()) == 0;
   };
   const bool was_stored = is_stored();
+  // As if the executor restarted around each wild store, which only the sealed prefix then stops.
+  if (is_store_wild()) executor_.get_written_lines().clear_port(get_node_id(issuer));
   apply_in_flight(issuer, offset, [&] { executor_.write_lines(issuer, {offset, line}); });
+  if (is_store_wild()) executor_.get_written_lines().clear_port(get_node_id(issuer));
   if (!was_stored && is_stored()) notify_line_change(issuer, offset, line);
 }
 

@@ -4,9 +4,11 @@
 #pragma once
 
 #include <concepts>
+#include <cstring>
 
 #include "core/base/errors.h"
 #include "core/fabric/device.h"
+#include "core/fabric/executor/written_lines.h"
 #include "core/fabric/link_faults.h"
 #include "core/fabric/port_line.h"
 
@@ -32,9 +34,10 @@ template <ExecutorMemory Memory>
 class Executor {
  public:
   // `device` must outlive the executor.
-  explicit Executor(const Device& device) : device_(device), memory_(device) {}
+  explicit Executor(const Device& device) : device_(device), memory_(device), written_lines_(device.get_geometry()) {}
 
   [[nodiscard]] Memory& get_memory() { return memory_; }
+  [[nodiscard]] WrittenLines& get_written_lines() { return written_lines_; }
   [[nodiscard]] PortWord load_port(NodeId node_id) {
     return PortWord::decode(memory_.peek_word(Geometry::get_port_offset(node_id)));
   }
@@ -55,6 +58,8 @@ class Executor {
     if (!is_allowed(issuer, operation)) return detach(issuer);
     const std::uint64_t previous = memory_.update_word(
         operation.offset, [&](std::uint64_t word) { return operation.apply_to(word); });
+    if (previous == operation.expected && device_.is_permission_change(operation))
+      handle_permission_change(issuer, operation);
     if (is_attached(issuer)) operation.result = previous;
   }
 
@@ -63,10 +68,11 @@ class Executor {
     const std::uint64_t segment_bytes = device_.get_geometry().get_segment_bytes();
     for (std::uint64_t done = 0; done < write.bytes.size() && is_attached(issuer);) {
       const PoolOffset offset = write.offset + done;
-      if (!can_write_segment(issuer, offset)) return detach(issuer);
       const std::uint64_t size = std::min(
           write.bytes.size() - done, segment_bytes - (to_integer(offset) & (segment_bytes - 1)));
-      memory_.store_lines({offset, write.bytes.subspan(done, size)});
+      const LineWrite part{offset, write.bytes.subspan(done, size)};
+      if (!admit_write(issuer, part)) return detach(issuer);
+      memory_.store_lines(part);
       done += size;
     }
   }
@@ -108,6 +114,7 @@ class Executor {
     RACKPOOL_ASSIGN(incarnation, compute_next_incarnation(node_id, port));
     if (!port.is_free()) return make_port_conflict_error(node_id);
     RACKPOOL_TRY(load_faults(node_id).check_attachable(node_id));
+    written_lines_.clear_port(node_id);
     // The host changes only while the port reads as free.
     memory_.add_barrier();
     const Geometry& geometry = device_.get_geometry();
@@ -165,16 +172,47 @@ class Executor {
     return previous.owner != port.incarnation || port.allows_takeover(previous);
   }
 
-  [[nodiscard]] bool can_write_segment(Incarnation issuer, PoolOffset offset) {
-    const std::optional<SegmentId> segment = device_.find_segment(offset);
+  void handle_permission_change(Incarnation issuer, const WordOperation& operation) {
+    const auto is_own_and_writable = [issuer](std::uint64_t word) {
+      return Permission::decode(word).owner == issuer && Permission::decode(word).is_writable;
+    };
+    if (is_own_and_writable(operation.expected) && is_own_and_writable(operation.operand)) return;
+    const PoolOffset first = device_.get_geometry().get_permission_offset(SegmentId{0});
+    written_lines_.clear_segment(get_node_id(issuer),
+                                 static_cast<SegmentId>((operation.offset - first) / kWordBytes));
+  }
+
+  // Returns whether `write`, which crosses no segment's boundary, is allowed, and records it.
+  [[nodiscard]] bool admit_write(Incarnation issuer, const LineWrite& write) {
+    const std::optional<SegmentId> segment = device_.find_segment(write.offset);
     if (issuer == Incarnation::none || !segment) return false;
     if (RACKPOOL_MUTANT(device_allows_any_segment_write)) return true;
     const Geometry& geometry = device_.get_geometry();
     const auto permission =
         Permission::decode(memory_.peek_word(geometry.get_permission_offset(*segment)));
     const std::uint64_t segment_bytes = geometry.get_segment_bytes();
-    return (to_integer(offset) & (segment_bytes - 1)) >=
-           permission.get_read_only_bytes(issuer, segment_bytes);
+    if ((to_integer(write.offset) & (segment_bytes - 1)) <
+        permission.get_read_only_bytes(issuer, segment_bytes)) {
+      return false;
+    }
+    if (!permission.is_write_once()) return true;
+    std::vector<PoolOffset> repeated_lines;
+    written_lines_.mark_lines(get_node_id(issuer), *segment, {write.offset, write.bytes.size()},
+                              repeated_lines);
+    return std::ranges::all_of(repeated_lines, [&](PoolOffset line) {
+      return can_overwrite(line, write.bytes.subspan(line - write.offset, kLineBytes));
+    });
+  }
+
+  // A node's cache may write the same contents back twice.
+  [[nodiscard]] bool can_overwrite(PoolOffset line, Bytes contents) {
+    std::array<std::uint64_t, kWordsPerLine> words{};
+    std::memcpy(words.data(), contents.data(), kLineBytes);
+    if (words.back() == get_overwrite_key(line)) return true;
+    for (std::size_t index = 0; index < kWordsPerLine; ++index) {
+      if (memory_.peek_word(line + index * kWordBytes) != words[index]) return false;
+    }
+    return true;
   }
 
   // It is ordered only by barriers.
@@ -204,6 +242,7 @@ class Executor {
 
   const Device& device_;
   Memory memory_;
+  WrittenLines written_lines_;
 };
 
 }  // namespace rackpool
