@@ -65,7 +65,7 @@ struct NodeCounters {
 };
 
 // A member of the rack. It renews its lease on threads of its own, and rejoins as a new
-// incarnation when it is fenced. Thread-safe. The library handles SIGURG in this process.
+// incarnation when it is fenced. Thread-safe.
 class Node {
  public:
   [[nodiscard]] static Result<Node> join(const JoinOptions& options = {});

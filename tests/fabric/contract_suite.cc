@@ -344,8 +344,8 @@ CONTRACT_TEST(WriteOnceSegmentAcceptsEachLineOnce) {
   const PoolOffset first = offset + (8192 - kLineBytes);
   for (const PoolOffset target : {offset, first, first})
     owner.write_through(target, make_pattern(2, 2 * kLineBytes));
-  const std::array<std::uint64_t, kWordsPerLine> replacement{
-      0, 0, 0, 0, 0, 0, 0, get_overwrite_key(first)};
+  const std::array<std::uint64_t, kWordsPerLine> replacement{0, 0, 0, 0,
+                                                             0, 0, 0, get_overwrite_key(first)};
   owner.write_through(first, std::as_bytes(std::span(replacement)));
   EXPECT_TRUE(owner.change_permission(0, open, {open.owner, true, 1, kSealBytes}));
   EXPECT_EQ(reader.load_word(first), 0U);

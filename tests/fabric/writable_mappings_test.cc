@@ -76,8 +76,7 @@ TEST_P(WritableMappingsTest, OnlyTheOwnRequestAreaAndTheSharedHintsAreWritable) 
     for (; size != 0; size -= kPageBytes) expected.insert(position + size - kPageBytes);
   };
   add_pages(layout_.get_request_area(NodeId{2}), NativeLayout::kRequestAreaBytes);
-  add_pages(layout_.shared_requests, GetParam() ? kPageBytes : NativeLayout::kSharedRequestBytes);
-  if (GetParam()) add_pages(layout_.heartbeats, layout_.node_hosts - layout_.heartbeats);
+  add_pages(layout_.shared_requests, NativeLayout::kSharedRequestBytes);
   std::set<std::uint64_t> pages;
   for (std::uint64_t page = 0; page < layout_.file_bytes; page += kPageBytes) {
     if (count_writable_addresses(pool_.get_path(), page) != 0) pages.insert(page);

@@ -1,4 +1,4 @@
-"""A native pool on a DAX device that separate kernels share, with emulated protection keys."""
+"""A native pool on a DAX device that separate kernels share."""
 
 import json
 import signal

@@ -228,8 +228,9 @@ IncoherentMemory::Core& IncoherentMemory::get_core() {
 void IncoherentMemory::take_step(std::uint32_t site, const SimulatedMapping& mapping,
                                  std::uint64_t position) {
   const std::uint32_t region =
-      int{position >= layout_.sleep_word} + int{position >= layout_.log} +
-      int{position >= layout_.request_areas} + int{position >= layout_.address_space} +
+      int{position >= layout_.sleep_word} + int{position >= layout_.request_areas} +
+      int{position >= layout_.log} + int{position >= layout_.line_queues} +
+      int{position >= layout_.response_areas} + int{position >= layout_.address_space} +
       int{position >= layout_.get_position(geometry_.get_control_offset())};
   scheduler_.take_step(kInstructionSite | site << 4 | region << 1 | int{mapping.is_server});
 }

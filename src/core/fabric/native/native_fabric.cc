@@ -31,8 +31,7 @@ NativeFabric::NativeFabric(Role role, std::shared_ptr<Host> host, std::unique_pt
 Result<std::shared_ptr<NativeFabric>> NativeFabric::open_as(Role role, std::shared_ptr<Host> host) {
   RACKPOOL_ASSIGN(mapping, host->map_pool(Incarnation::none));
   const NativeLayout layout(host->get_geometry());
-  if (!mapping->set_writable(layout.shared_requests, NativeLayout::kPageBytes, true) ||
-      !mapping->set_writable(layout.heartbeats, layout.node_hosts - layout.heartbeats, true)) {
+  if (!mapping->set_writable(layout.shared_requests, NativeLayout::kSharedRequestBytes, true)) {
     return make_system_error("cannot map the pool's request lines");
   }
   return std::shared_ptr<NativeFabric>(new NativeFabric(role, std::move(host), std::move(mapping)));
@@ -257,8 +256,8 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
 
   // The lease starts here, and must not wait for a page that a preempted process has locked.
   mapping->populate_range(layout_.get_request_area(node_id), NativeLayout::kRequestAreaBytes);
-  mapping_->populate_range(layout_.shared_requests, NativeLayout::kPageBytes);
-  mapping_->populate_range(layout_.heartbeats, layout_.departures - layout_.heartbeats);
+  mapping_->populate_range(layout_.shared_requests, NativeLayout::kSharedRequestBytes);
+  mapping_->populate_range(layout_.node_hosts, layout_.departures - layout_.node_hosts);
   RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
   RACKPOOL_ASSIGN(line,
                   send_request({HostRequest::Kind::attach, node_id, incarnation, first_record_word},

@@ -10,9 +10,9 @@ namespace rackpool::native {
 struct NativeLayout : ring::RingLayout {
   static constexpr std::uint64_t kMaxHostCount = 2048;
   static constexpr std::uint64_t kHostRecordBytes = 256;
-  static_assert(kPageBytes + 2 * kMaxNodeCount * kWordBytes +
-                    kMaxHostCount * (kWordBytes + kHostRecordBytes) <=
+  static_assert(kPageBytes + 2 * kMaxNodeCount * kWordBytes + kMaxHostCount * kHostRecordBytes <=
                 sizeof(LineQueues));
+  static_assert(kPageBytes + kMaxHostCount * kWordBytes <= kSharedRequestBytes);
 
   using RingLayout::RingLayout;
 
@@ -30,10 +30,11 @@ struct NativeLayout : ring::RingLayout {
   }
 
   std::uint64_t standby_heartbeat = sleep_word + kLineBytes;
+  // A native pool has no doorbells.
+  std::uint64_t heartbeats = doorbells;
   // See device_alias.h.
   std::uint64_t spare_page = line_queues;
-  std::uint64_t heartbeats = spare_page + kPageBytes;
-  std::uint64_t node_hosts = heartbeats + kMaxHostCount * kWordBytes;
+  std::uint64_t node_hosts = spare_page + kPageBytes;
   std::uint64_t departures = node_hosts + kMaxNodeCount * kWordBytes;
 };
 

@@ -25,8 +25,8 @@ Result<DaxDevice> DaxDevice::open(const std::filesystem::path& path, int descrip
     return make_error(ErrorCode::invalid_argument,
                       concatenate(path, " is a character device, but no DAX device"));
   }
-  // With larger pages, a node's writable mailbox would share a page with the executor's state.
-  constexpr std::uint64_t kMaxPageBytes = 4096;
+  // With larger pages, a node's writable mailbox would share a page with saved values.
+  constexpr std::uint64_t kMaxPageBytes = 2 << 20;
   if (device.page_bytes_ > kMaxPageBytes) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate("DAX device ", path, " has an alignment of ", device.page_bytes_,

@@ -5,13 +5,22 @@
 #include "core/fabric/link_faults.h"
 
 namespace rackpool {
+namespace {
+
+// The largest pages that may map the pool.
+std::uint64_t get_page_bytes(const Geometry& geometry) {
+  return geometry.is_native != 0 ? kHugePageBytes : kHeaderPageBytes;
+}
+
+}  // namespace
 
 PoolFileLayout::PoolFileLayout(const Geometry& geometry)
-    : shared_requests(kHeaderPageBytes),
-      log(shared_requests + kSharedRequestBytes),
+    : shared_requests(get_page_bytes(geometry)),
+      request_areas(shared_requests + kSharedRequestBytes),
+      log(round_up(request_areas + geometry.port_count * kRequestAreaBytes,
+                   get_page_bytes(geometry))),
       line_queues(log + kLogBytes),
-      request_areas(round_up(line_queues + sizeof(LineQueues), kHeaderPageBytes)),
-      response_areas(request_areas + geometry.port_count * kRequestAreaBytes),
+      response_areas(round_up(line_queues + sizeof(LineQueues), kHeaderPageBytes)),
       address_space(
           round_up(response_areas + geometry.port_count * kResponseAreaBytes, kHugePageBytes)),
       trailer(address_space + round_up(to_integer(geometry.get_end_offset()), kHeaderPageBytes)),

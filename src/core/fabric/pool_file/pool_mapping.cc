@@ -170,6 +170,7 @@ std::uint64_t get_populated_bytes(const PoolFile& file) {
 
 PoolMapping::PoolMapping(MutableBytes memory, const PoolFile& file)
     : memory_(memory),
+      page_bytes_(file.get_page_bytes()),
       populated_bytes_(get_populated_bytes(file)),
       layout_(file.get_geometry()),
       device_(memory.data() + layout_.address_space, file.get_geometry()) {}
@@ -216,9 +217,10 @@ Status PoolMapping::check_intact() const {
 }
 
 bool PoolMapping::set_writable(std::uint64_t position, std::uint64_t size, bool is_writable) {
-  RACKPOOL_ASSERT(position % kHeaderPageBytes == 0 && position + size <= layout_.address_space);
+  RACKPOOL_ASSERT(position + size <= layout_.address_space);
+  const std::uint64_t begin = position / page_bytes_ * page_bytes_;
   const MappingChangeScope change_scope;
-  return mprotect(memory_.data() + position, size,
+  return mprotect(memory_.data() + begin, round_up(position + size, page_bytes_) - begin,
                   is_writable ? PROT_READ | PROT_WRITE : PROT_READ) == 0;
 }
 

@@ -59,6 +59,7 @@ class PoolMapping {
   void map_zero_pages();
 
   MutableBytes memory_;
+  std::uint64_t page_bytes_;
   std::uint64_t populated_bytes_;
   PoolFileLayout layout_;
   Device device_;

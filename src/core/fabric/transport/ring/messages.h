@@ -39,7 +39,7 @@ inline constexpr std::uint64_t kDataRingLineCount = 8;
 inline constexpr std::uint64_t kPayloadRingBytes = 4 * kLineBytes;
 #else
 inline constexpr std::uint64_t kLeaseRingLineCount = 32;
-inline constexpr std::uint64_t kDataRingLineCount = 256;
+inline constexpr std::uint64_t kDataRingLineCount = 128;
 inline constexpr std::uint64_t kPayloadRingBytes = 64 << 10;
 #endif
 // A node fills one part of its payload ring while the executor copies the others.

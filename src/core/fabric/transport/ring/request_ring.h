@@ -56,7 +56,7 @@ class RequestRing {
 
  private:
   // A part of the ring, so that one thread's request leaves room for others.
-  static constexpr std::size_t kMaxBatchLineCount = kDataRingLineCount / 4;
+  static constexpr std::size_t kMaxBatchLineCount = kDataRingLineCount / 2;
 
   struct PendingLine {
     // Null for a command without a result.
