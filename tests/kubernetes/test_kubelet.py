@@ -103,9 +103,9 @@ def test_pod_without_a_pull_gets_no_image_of_another_tenant(cluster, version):
     kubernetes.run_kubectl("create", "namespace", "team-b")
     pull_count = cluster.rack.get_metrics()["rackpool_snapshotter_proxied_pulls_total"]
 
-    def wait_for_refusal(pod, statuses="containerStatuses"):
-        wait_until(lambda: "team-b is not authorised" in kubernetes.get_field(
-            "pod", pod, f".status.{statuses}[0].state", "team-b"), 60, 0.2)
+    def wait_for_refusal(pod, statuses="containerStatuses", namespace="team-b"):
+        wait_until(lambda: f"{namespace} is not authorised" in kubernetes.get_field(
+            "pod", pod, f".status.{statuses}[0].state", namespace), 60, 0.2)
 
     wait_for_refusal(kubernetes.create_pod(private_reference, HASH_DATA, "team-b"))
     assert cluster.run_pod(public_reference, namespace="team-b") == public_output
@@ -123,6 +123,12 @@ def test_pod_without_a_pull_gets_no_image_of_another_tenant(cluster, version):
         assert cluster.run_pod(None, None, "team-a", **spec)[:64] == private_output[:64]
     assert cluster.run_pod(private_reference, namespace="team-a") == private_output
     assert cluster.rack.get_metrics()["rackpool_snapshotter_proxied_pulls_total"] == pull_count
+    if version == "2":
+        # The kubelet's pull of a volume names the pod, so it authorises no other tenant.
+        image, expected = build_data_image(3)
+        spec["volumes"][0]["image"]["reference"] = registry.push_image("private:volume", image)
+        assert cluster.run_pod(None, None, "team-a", **spec, **secrets)[:64] == expected[:64]
+        wait_for_refusal(kubernetes.create_pod(None, None, "default", **spec), namespace="default")
 
 
 def test_shared_private_image_and_revocation_need_a_pull(cluster):

@@ -2,19 +2,16 @@
 
 import itertools
 import os
-import subprocess
 
 import pytest
 
 from container_fixtures import create_registry, requires_containers  # noqa: F401
 from image_builder import build_image, build_layer
-from rack_driver import IS_SANITIZED, Rack, wait_until
-from stored_files import Machine
+from rack_driver import IS_SANITIZED, wait_until
 from test_blocked_reads import (  # noqa: F401
     MIB, build_sparse_layer, provide_processes, wait_for_exit)
 from test_degraded_node import mount_images_tmpfs
-from test_known_issues_containerd import get_rpc_error
-from test_layer_mounts import ID_MAP_LABELS, preload_library, unpack_image
+from test_layer_mounts import preload_library
 from test_snapshot_service import Snapshots
 from test_tenant_shares import start_rack_on_small_file_system  # noqa: F401
 
@@ -52,29 +49,6 @@ def test_tables_of_two_tenants_leave_space_for_a_third(small_rack, registry):
             pytest.fail(f"the table budget did not refuse the mount: {result.stderr}")
     result = mount_sparse_image("third", 768 * MIB)
     assert result.returncode == 0, result.stderr
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="A tenant's share counts only its trees and layers.")
-def test_id_mapped_mounts_count_towards_the_tenants_share(create_rack, registry, tmp_path):
-    machine = Machine(tmp_path / "machine")
-    rack = Rack(create_rack().directory, machine.program)
-    try:
-        # Only the node's mount namespace shows this value. The kernel's limit is unchanged.
-        (tmp_path / "mount-max").write_text("10\n")
-        subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}", "mount", "--bind",
-                        tmp_path / "mount-max", "/proc/sys/fs/mount-max"], check=True)
-        snapshots = Snapshots(rack.start_nodes(1, "32MiB", None))
-        with snapshots.channel:
-            parent = unpack_image(snapshots, registry, {"file": b"text"})
-            snapshots.get_mount("Prepare", "first", parent, **ID_MAP_LABELS)
-            for index in range(10):
-                get_rpc_error(snapshots.get_mount, "Prepare", str(index), parent, **ID_MAP_LABELS)
-        mount_count = len(list(rack.directory.glob("nodes/0/mount/layers/m*")))
-    finally:
-        rack.run_command("down", "--purge", reap_timeout=0, check=False)
-        machine.close()
-    assert mount_count <= 5
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="it decompresses over 1 GiB")

@@ -63,7 +63,7 @@ RpcResult<mount::TreeKey> SnapshotMounter::select_tree(const Record& record,
                                                        std::span<const std::string> tenants) {
   std::optional<Error> first_error;
   for (const std::string& tenant : tenants) {
-    const mount::TreeKey tree{tenant, chain_id};
+    mount::TreeKey tree{tenant, chain_id};
     if (tree == get_mounted_tree(record)) return tree;
     // This attach expires by itself, so it needs no record, and shows whether the tenant's shares
     // of mounts and tables have space.
@@ -93,6 +93,7 @@ RpcResult<std::vector<fs::path>> SnapshotMounter::mount_tree(const Record& recor
     RACKPOOL_TRY(snapshots_.set_mounted_tree(name, tree, read_marker_time_ns(mounts.layout)));
   }
   std::vector<fs::path> paths;
+  paths.reserve(mounts.lower_names.size());
   for (const std::string& lower_name : mounts.lower_names)
     paths.push_back(mounts.layout.get_layers_directory() / lower_name);
   return paths;
