@@ -30,9 +30,12 @@ inline constexpr Slot kLostSlot{std::uint64_t{1} << 40};
   bool is_settled = true;
   for (std::size_t position = 0; position < kWordsPerLine; ++position) {
     const Slot slot(words[position]);
-    is_settled &= (slot.get_word() == layout.get_empty_word(bucket + position * kWordBytes)) |
-                  ((slot.get_fingerprint() != 0) & !slot.is_tentative() &
-                   (slot.get_offset() - layout.data_begin < layout.data_end - layout.data_begin));
+    const bool is_empty = slot.get_word() == layout.get_empty_word(bucket + position * kWordBytes);
+    const bool has_fingerprint = slot.get_fingerprint() != 0;
+    const bool is_committed = !slot.is_tentative();
+    const bool is_in_segments =
+        slot.get_offset() - layout.data_begin < layout.data_end - layout.data_begin;
+    is_settled &= is_empty | (has_fingerprint & is_committed & is_in_segments);
   }
   return is_settled;
 }

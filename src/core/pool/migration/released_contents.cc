@@ -77,8 +77,8 @@ class ContentsReader {
       remaining = {end, remaining.end()};
     }
     if (mode_ == ScanMode::verify) RACKPOOL_TRY(verify_contents());
+    contents_.entries.insert(contents_.entries.begin(), damaged_.begin(), damaged_.end());
     RACKPOOL_TRY(read_attach_counts());
-    std::ranges::stable_partition(contents_.entries, std::not_fn(&IndexEntry::has_object));
     return std::move(contents_);
   }
 
@@ -157,7 +157,7 @@ class ContentsReader {
     if (mode_ == ScanMode::verify)
       return make_torn_error(
           concatenate("slot ", entry.slot_index, " references no intact object"));
-    contents_.entries.push_back(
+    damaged_.push_back(
         {.type = type, .slot_index = entry.slot_index, .fingerprint = entry.fingerprint});
     return {};
   }
@@ -308,6 +308,8 @@ class ContentsReader {
   ReleasedContents contents_;
   // The slots whose objects are not verified yet.
   std::vector<IndexEntry> references_;
+  // The entries without an object.
+  std::vector<IndexEntry> damaged_;
   std::vector<std::byte> segment_bytes_;
   // By segment index.
   std::vector<std::uint64_t> linked_bytes_;
