@@ -114,10 +114,10 @@ def test_image_has_its_user_under_each_spelling_of_its_registry(cluster, version
     spellings = {f"localhost:{registry.port}": [f"LocalHost:{registry.port}/"],
                  "docker.io": ["registry-1.docker.io/", "index.docker.io/", "docker.io/", ""]}
     # Under each of these names, both programs reach only the loopback registry.
-    cluster.start_rack("".join(
+    hosts_directory = cluster.directory / "hosts"
+    cluster.start_rack(f'[registry]\ncertificates_directory = "{hosts_directory}"\n' + "".join(
         f'[registry.hosts."{name}"]\nmirrors = ["{registry.host}"]\nfall_back_to_registry = false\n'
         for name in spellings), nodes=1)
-    hosts_directory = cluster.directory / "hosts"
     for name in filter(None, [*spellings, *sum(spellings.values(), [])]):
         (hosts_directory / name).mkdir(parents=True, exist_ok=True)
         (hosts_directory / name / "hosts.toml").write_text(
