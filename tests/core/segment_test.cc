@@ -1,6 +1,5 @@
 // The life cycle of segments: sealing, sharing, cleaning, and damage to the words that steer them.
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/heap/segment_state.h"
@@ -373,15 +372,14 @@ TEST_F(CleanerListTest, DamagedExpectedWordDoesNotRetireTheVictim) {
   clean_and_verify_values();
 }
 
-// Expected to fail: no checksum can cover an operand between its verification and its execution.
 TEST_F(CleanerListTest, OperandDamagedDuringExecutionIsNotWrittenToASlot) {
   port_->before_execute_unordered = [this] {
     SegmentCleanerAccess::get_first_change(*cleaner_).operand = 0;
   };
   const SegmentState victim = get_member(1).segments.load_state(list_used_segments().at(0).id);
   EXPECT_FALSE(cleaner_->clean_segment(victim, [] { return true; }).retired);
-  const Result<std::string> result = sessions_[0].get_string({"tenant", "0"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_error(result, ErrorCode::corrupt)), "corrupt");
+  EXPECT_FALSE(get_member(1).port.is_attached());
+  verify_and_erase_values(sessions_[0], "tenant", 50);
 }
 
 TEST_F(CleanerListTest, DamagedBucketBufferDoesNotRetireTheVictim) {

@@ -260,6 +260,15 @@ CONTRACT_TEST(AdversarialCacheExposesEachMissingStep) {
   }
 }
 
+// Stores `value` into a field of a valid operation, as a stray store would, and executes that.
+template <typename Field>
+void execute_damaged(TestPort& port, Field WordOperation::* field, Field value) {
+  WordOperation operation{Kind::compare_exchange, kControl, 1, 2};
+  operation.*field = value;
+  port->execute({&operation, 1});
+  EXPECT_EQ(operation.result, kAllOnes);
+}
+
 CONTRACT_TEST(DeniedOperationsAreDroppedAndDetach) {
   TestPort owner(fabric, runtime, 0);
   const PoolOffset owned = owner.claim_segment(0);
@@ -272,6 +281,11 @@ CONTRACT_TEST(DeniedOperationsAreDroppedAndDetach) {
       [&](TestPort& port) { port.write_through(kControl, line); },
       [&](TestPort& port) { port.write_through(kGeometry.get_end_offset(), line); },
       [&](TestPort& port) { port.store_word(kControl, 1); },
+      [&](TestPort& port) { execute_damaged(port, &WordOperation::operand, std::uint64_t{3}); },
+      [&](TestPort& port) { execute_damaged(port, &WordOperation::expected, std::uint64_t{0}); },
+      [&](TestPort& port) { execute_damaged(port, &WordOperation::offset, kControl + 8); },
+      [&](TestPort& port) { execute_damaged(port, &WordOperation::kind, Kind::fetch_add); },
+      [&](TestPort& port) { execute_damaged(port, &WordOperation::kind, Kind::load); },
       [&](TestPort& port) { port.store_word(owned, 1); },
       [&](TestPort& port) { port.store_word(kGeometry.get_record_offset(NodeId{0}), 1); },
       [&](TestPort& port) { port.fetch_add(owned, 1); },

@@ -1,11 +1,10 @@
-// P6 under load: a node's wild stores, through the fabric or through a stray pointer, reach only
-// the values that it saved in the last 100 ms.
+// P6 under load: a node's wild stores, through the fabric or through a stray pointer, reach no
+// saved value.
 
 #include <csetjmp>
 #include <csignal>
 #include <fstream>
 #include <random>
-#include <set>
 
 #include "core/node/access.h"
 #include "promises/pool_memory.h"
@@ -14,13 +13,11 @@
 namespace rackpool::promises {
 namespace {
 
-constexpr Duration kMaxExposure = 100ms;
 constexpr std::uint32_t kRoundCount = 20;
 constexpr std::uint32_t kInjectionsPerRound = 500;
 
+// A writer's role is also the index of its number of saved keys in SharedState::counters.
 enum Role : std::uint32_t { kOffender, kBystander, kReader };
-// Indexes of SharedState::counters. Those of the two writers hold their numbers of saved keys.
-constexpr std::size_t kProtectedCount = 2;
 
 // The id of each value is its key plus 1.
 std::uint32_t get_key(Role writer, std::uint64_t index) { return 2 * index + writer; }
@@ -78,31 +75,23 @@ std::jthread start_writer(NodeContext& context, Role role) {
   });
 }
 
-// Adds the damaged ones of `keys` to `damaged_keys`. Only the offender's recent ones may be new.
-void check_keys(NodeContext& context, Role role, std::span<const std::uint32_t> keys,
-                std::set<std::uint32_t>& damaged_keys) {
+void check_keys(NodeContext& context, std::span<const std::uint32_t> keys) {
   for (auto key = keys.begin();
        const Result<std::uint64_t>& id : get_value_ids(*context.session, keys)) {
-    const bool was_exposed =
-        role == kOffender && *key >= get_key(role, context.shared.counters[kProtectedCount]);
-    if (has_error(id, ErrorCode::corrupt) && (was_exposed || damaged_keys.contains(*key))) {
-      damaged_keys.insert(*key);
-    } else {
-      ASSERT_EQ(id.value_or(0), *key + 1) << "key " << *key << ": " << get_outcome(id);
-    }
+    ASSERT_EQ(id.value_or(0), *key + 1) << "key " << *key << ": " << get_outcome(id);
     ++key;
   }
 }
 
 // Reads in batches. Single lookups over TCP can be slower than the writers, so that each round
 // takes longer than the last, until the pool is full.
-void check_saved_keys(NodeContext& context, std::set<std::uint32_t>& damaged_keys) {
+void check_saved_keys(NodeContext& context) {
   constexpr std::size_t kBatchSize = 128;
   for (const Role role : {kOffender, kBystander}) {
     std::vector<std::uint32_t> keys;
     for (std::uint64_t index = context.shared.counters[role]; index-- > 0;) {
       keys.push_back(get_key(role, index));
-      if (index % kBatchSize == 0) check_keys(context, role, std::exchange(keys, {}), damaged_keys);
+      if (index % kBatchSize == 0) check_keys(context, std::exchange(keys, {}));
     }
   }
 }
@@ -110,7 +99,7 @@ void check_saved_keys(NodeContext& context, std::set<std::uint32_t>& damaged_key
 class WildStoreTest : public RackTest {
  protected:
   // Calls `inject(context, round)` on the offender in each round, and then checks every saved key.
-  void expect_old_values_intact(void (*inject)(NodeContext&, std::uint32_t)) {
+  void expect_saved_values_intact(void (*inject)(NodeContext&, std::uint32_t)) {
     start_rack(3);
     get_node(kBystander).start_function([](NodeContext& context) {
       const std::jthread writer = start_writer(context, kBystander);
@@ -120,20 +109,18 @@ class WildStoreTest : public RackTest {
       const std::jthread writer = start_writer(context, kOffender);
       const std::atomic<std::uint64_t>& saved_count = context.shared.counters[kOffender];
       for (std::uint32_t round = 0; round < kRoundCount; ++round) {
-        context.shared.counters[kProtectedCount] = saved_count.load();
-        std::this_thread::sleep_for(kMaxExposure);
+        // The node then has both sealed and unsealed values.
+        std::this_thread::sleep_for(100ms);
         inject(context, round);
-        // The stores may have damaged the put that was in flight.
         wait_until("a further put",
                    [&, count = saved_count.load()] { return saved_count > count; });
         context.reach_checkpoint();
       }
     });
     get_node(kReader).start_function([](NodeContext& context) {
-      std::set<std::uint32_t> damaged_keys;
       for (std::uint32_t round = 0; round <= kRoundCount; ++round) {
         context.reach_checkpoint();
-        check_saved_keys(context, damaged_keys);
+        check_saved_keys(context);
       }
     });
     get_node(kReader).wait_for_checkpoint();
@@ -146,13 +133,13 @@ class WildStoreTest : public RackTest {
     get_node(kOffender).wait_for_result();
     get_node(kReader).pass_checkpoint();
     get_node(kReader).wait_for_result();
-    EXPECT_GE(shared_->counters[kProtectedCount], kRoundCount - 1);
+    EXPECT_GE(shared_->counters[kOffender], kRoundCount);
     EXPECT_FALSE(is_falsely_fenced(get_node(kBystander)));
   }
 };
 
-TEST_P(WildStoreTest, FabricStoresDamageNoOldOrForeignValue) {
-  expect_old_values_intact([](NodeContext& context, std::uint32_t round) {
+TEST_P(WildStoreTest, FabricStoresDamageNoSavedValue) {
+  expect_saved_values_intact([](NodeContext& context, std::uint32_t round) {
     // Three stores stay inside the fault box. The last injection leaves it, and detaches the node.
     for (std::uint32_t number = 1; number <= kInjectionsPerRound; ++number) {
       detail::Access::inject_wild_stores(*context.node, round * kInjectionsPerRound + number,
@@ -166,8 +153,8 @@ RACKPOOL_TEST_ON_EVERY_TRANSPORT(WildStoreTest);
 // Over TCP a node has no pointer into the pool.
 using StrayPointerTest = WildStoreTest;
 
-TEST_P(StrayPointerTest, SegmentStoresDamageNoOldOrForeignValue) {
-  expect_old_values_intact([](NodeContext& context, std::uint32_t round) {
+TEST_P(StrayPointerTest, SegmentStoresDamageNoSavedValue) {
+  expect_saved_values_intact([](NodeContext& context, std::uint32_t round) {
     const StrayPointer pointer(context.location.rack_directory / "pool");
     const MutableBytes segments = pointer.get_memory().get_segments();
     std::mt19937_64 random(round);
@@ -179,10 +166,7 @@ TEST_P(StrayPointerTest, SegmentStoresDamageNoOldOrForeignValue) {
       allowed_count += pointer.store_word(target.data(), random());
       ++count;
     }
-    // Only a native node can store into its own open segment.
-    if (GetParam() == daemon::Transport::file) {
-      EXPECT_EQ(allowed_count, 0) << "round " << round;
-    }
+    EXPECT_EQ(allowed_count, 0) << "round " << round;
   });
 }
 

@@ -27,6 +27,9 @@ struct WordOperation {
   std::uint64_t expected = 0;
   // Set by the call: the word's previous value, or kAllOnes if the port is detached.
   std::uint64_t result = 0;
+  // The executor denies an operation that a stray store has changed since its initializer. So only
+  // a load's fields may be assigned; replace any other operation as a whole.
+  std::uint64_t checksum = compute_checksum();
 
   // A change of any one field changes the result. It is 0 for a load, which can damage nothing.
   [[nodiscard]] constexpr std::uint64_t compute_checksum() const {
@@ -34,6 +37,7 @@ struct WordOperation {
     const std::uint64_t target = to_integer(offset) ^ std::uint64_t{to_integer(kind)} << 56;
     return mix_bits(mix_bits(mix_bits(target) + operand) + expected);
   }
+  [[nodiscard]] bool is_intact_load() const { return kind == Kind::load && checksum == 0; }
   [[nodiscard]] bool is_atomic() const { return kind >= Kind::fetch_add; }
   // Returns the value that the operation leaves in a word that held `word`.
   [[nodiscard]] std::uint64_t apply_to(std::uint64_t word) const {

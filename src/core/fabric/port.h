@@ -120,7 +120,6 @@ class Port {
   // thread may still be accessing it. One thread calls it at a time.
   [[nodiscard]] virtual bool try_release_mappings() { return link_->try_release_mappings(); }
   void detach_if_exited(Incarnation incarnation) { link_->detach_if_exited(incarnation); }
-  [[nodiscard]] static bool try_allocate_range(PoolRange /*range*/) { return true; }
 
   // Issues `count` random stores through this port, inside its fault box and, for the last quarter
   // of them, outside it. `before_line_store`, if set, gets the offset of each store into a segment.

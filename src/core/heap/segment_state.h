@@ -25,7 +25,7 @@ inline constexpr std::uint8_t kUnscannedLabel = 4;
 // Every linked object has an intact header, but arbitrary bytes may lie between the objects.
 inline constexpr std::uint8_t kUntiledLabel = 8;
 // An open segment of a cleaner, which links nothing outside the sealed prefix.
-inline constexpr std::uint8_t kCopyLabel = 16;
+inline constexpr std::uint8_t kCopyLabel = Permission::kRewritableLabel;
 // No slot references the segment, but read sections still may.
 inline constexpr std::uint8_t kRetiredLabel = 32;
 // A closed segment that nobody may reopen, because a destination holds copies of all its values.

@@ -129,13 +129,8 @@ void clear_tentative_slots(Port& port, const Layout& layout, SectionStack& secti
   const std::vector<SegmentRange> windows = load_commit_windows(port, layout, segments);
   std::uint64_t total_bytes = 0;
   for (const SegmentRange& window : windows) total_bytes += window.size;
-  // A window extends beyond its owner's last store, whereas the index is always allocated.
-  const auto try_allocate_window = [&](const SegmentRange& window) {
-    return port.try_allocate_range({window.offset, window.size});
-  };
-  if ((total_bytes < layout.index.bucket_count * kLineBytes ||
-       RACKPOOL_RARE_PATH(always_walk_open_segments)) &&
-      std::ranges::all_of(windows, try_allocate_window)) {
+  if (total_bytes < layout.index.bucket_count * kLineBytes ||
+      RACKPOOL_RARE_PATH(always_walk_open_segments)) {
     SegmentWalker walker(port, layout, sections);
     walker.search_ranges(windows, [&](std::span<const LinkedObject> found) {
       for (const LinkedObject& object : found) {

@@ -64,8 +64,8 @@ void ClientSession::decode_operations(const Frame& frame) {
   if (frame.header.type != FrameType::execute) return;
   for (std::size_t index = 0; index < frame.header.entry_count; ++index) {
     const auto wire = read_wire_value<WireOperation>(frame.payload, index);
-    operations_.push_back(
-        {static_cast<WordOperation::Kind>(wire.kind), wire.offset, wire.operand, wire.expected});
+    operations_.push_back({static_cast<WordOperation::Kind>(wire.kind), wire.offset, wire.operand,
+                           wire.expected, 0, wire.checksum});
   }
 }
 

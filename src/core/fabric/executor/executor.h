@@ -29,7 +29,7 @@ concept ExecutorMemory = requires(Memory memory, PoolOffset offset, LineWrite wr
 //
 // `issuer` is the incarnation that issues an operation, or Incarnation::none for an inspection
 // link, which only reads. If it is not attached, reads return all-ones and writes are dropped. An
-// operation that is denied, misaligned or out of range detaches it.
+// operation that is denied, damaged, misaligned or out of range detaches it.
 template <ExecutorMemory Memory>
 class Executor {
  public:
@@ -86,7 +86,8 @@ class Executor {
 
   // The checks of `execute` alone, apart from the attachment.
   [[nodiscard]] bool is_allowed(Incarnation issuer, const WordOperation& operation) {
-    if (!device_.is_word(operation.offset)) return false;
+    if (!device_.is_word(operation.offset) || operation.checksum != operation.compute_checksum())
+      return false;
     if (operation.kind == WordOperation::Kind::load) return true;
     if (issuer == Incarnation::none) return false;
     switch (operation.kind) {

@@ -79,7 +79,7 @@ void NativeLink::execute_batch(std::span<WordOperation> operations, bool is_orde
   bool has_change = false;
   for (WordOperation& operation : operations) {
     operation.result = kAllOnes;
-    has_change |= operation.kind != WordOperation::Kind::load;
+    has_change |= !operation.is_intact_load();
     if (!device_.is_word(operation.offset)) detach();
   }
   if (!appears_attached()) return;

@@ -24,7 +24,7 @@ struct ExecuteCodec {
   using Entry = WordOperation;
   static constexpr FrameType kType = FrameType::execute;
   static WireOperation encode(const Entry& entry) {
-    return {to_integer(entry.kind), entry.offset, entry.operand, entry.expected};
+    return {to_integer(entry.kind), entry.offset, entry.operand, entry.expected, entry.checksum};
   }
   static Bytes get_data(const Entry& /*entry*/) { return {}; }
   static MutableBytes get_response(Entry& entry) {

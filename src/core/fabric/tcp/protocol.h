@@ -88,6 +88,7 @@ struct WireOperation {
   PoolOffset offset;
   std::uint64_t operand;
   std::uint64_t expected;
+  std::uint64_t checksum;
 };
 
 struct FaultRequest {

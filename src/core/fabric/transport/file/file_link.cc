@@ -43,7 +43,7 @@ class FileLink final : public Link {
     const MappingAccessScope scope(*this);
     for (WordOperation& operation : operations) operation.result = kAllOnes;
     if (!begin_round_trip(operations)) return;
-    while (!operations.empty() && operations.front().kind == WordOperation::Kind::load &&
+    while (!operations.empty() && operations.front().is_intact_load() &&
            device_.is_word(operations.front().offset)) {
       operations.front().result = device_.load_word(incarnation_, operations.front().offset);
       operations = operations.subspan(1);

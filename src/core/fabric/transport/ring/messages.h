@@ -99,8 +99,8 @@ struct alignas(kLineBytes) RequestLine {
   // The parts of a line can arrive separately.
   [[nodiscard]] bool is_valid(std::uint64_t expected_tag) const {
     return tag == expected_tag &&
-           checksum == compute_checksum({commands[0].get_operation().compute_checksum(),
-                                         commands[1].get_operation().compute_checksum()});
+           checksum == compute_checksum({commands[0].get_operation().checksum,
+                                         commands[1].get_operation().checksum});
   }
 
   std::uint64_t tag;

@@ -126,7 +126,7 @@ void RequestRing::add_command(std::size_t index, const WordOperation& operation,
                                                  .following_line_count = 0,
                                                  .operand = operation.operand,
                                                  .expected = operation.expected};
-  batch_checksums_[line_index][position] = operation.compute_checksum();
+  batch_checksums_[line_index][position] = operation.checksum;
   pending.results[position] = result;
   pending.payload_end = submitted_bytes_;
 }
