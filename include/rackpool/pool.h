@@ -49,14 +49,16 @@ struct PoolOptions {
   bool is_native = false;
 };
 
-// Creates the pool file at `path`, accessible to its owner only. Fails if the file exists. Nodes
-// find a rack's pool as the file or symbolic link `pool` in the rack directory.
+// Creates the pool file at `path`, fully allocated and accessible to its owner only. Fails if the
+// file exists, and with `full` if it does not fit. Nodes find a rack's pool as the file or symbolic
+// link `pool` in the rack directory.
 [[nodiscard]] Status create_pool(const std::filesystem::path& path, const PoolOptions& options);
 // Returns the size of the file that `create_pool` makes: the segments, the index and the rest.
 [[nodiscard]] Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options);
 // Converts a pool file of an earlier release to the current format, and verifies a file that was
-// stopped. Node::join and Inspector::open call it. Fails with `conflict` while that release uses
-// the file, and with `corrupt` if it is torn. The next call completes an interrupted conversion.
+// stopped. Node::join does both, and Inspector::open converts. Fails with `conflict` while that
+// release uses the file, and with `corrupt` if it is torn. The next call completes an interrupted
+// conversion.
 [[nodiscard]] Status migrate_pool(const std::filesystem::path& path);
 // Accepts a pool file that is refused because it is an older copy or has lost writes. It becomes a
 // new pool, with a new id and higher fencing tokens. Fails with `conflict` while it is in use.

@@ -167,7 +167,7 @@ TEST_F(ControlWordTest, PoolThatLostEveryEpochReplicaWhileUnusedIsRefused) {
   EXPECT_TRUE(has_error(Node::join({.location = {directory_}}), ErrorCode::corrupt));
 }
 
-// A DAX device has no lineage, so only this check protects it.
+// No open of a DAX device verifies its port canary, so only this check protects it.
 TEST_F(ControlWordTest, LostPortWordsAreDetectedWithoutRecordsOrLineage) {
   for (Node& node : nodes_) node.leave();
   const WordExecutor execute = [&](std::span<WordOperation> loads) {

@@ -7,6 +7,7 @@
 
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/sanitizers.h"
+#include "core/fabric/transport/file/executor_presence.h"
 #include "fabric/contract_suite.h"
 #include "fabric/temporary_pool.h"
 
@@ -98,7 +99,13 @@ TEST_F(PoolFileTest, RefusesATruncatedFile) {
 
 TEST_F(PoolFileTest, RefusesAFileThatWasInUseWhenTheMachineRestarted) {
   const TestPort port(*pool_.open_pool().value(), runtime_, 0);
-  overwrite_bytes(kBootIdOffset, "another boot");
+  const PoolFile file = PoolFile::open(path_).value();
+  // The executor of the destroyed link ends its session.
+  wait_for_unused_executor(file);
+  Superblock superblock = read_superblock(file).value();
+  superblock.state = PoolFileState::in_use;
+  superblock.boot_id = {"another boot"};
+  ASSERT_TRUE(write_superblock(file, superblock));
   expect_refusal("machine restarted");
 }
 

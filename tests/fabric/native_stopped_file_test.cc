@@ -6,6 +6,7 @@
 #include "core/pool/attached_nodes.h"
 #include "core/pool/open_fabric.h"
 #include "core/pool/pool_counters.h"
+#include "core/pool/stored_pool.h"
 #include "fabric/contract_suite.h"
 #include "rackpool/pool.h"
 #include "support/temporary_directory.h"
@@ -99,7 +100,7 @@ TEST_F(NativeStoppedFileTest, InterruptedRoundTakesEffectExactlyOnce) {
   EXPECT_TRUE(
       file_.write_bytes(responses, std::vector<std::byte>(NativeLayout::kResponseAreaBytes)));
   EXPECT_TRUE(file_.write_words(offset, {&initial_word, 1}));
-  EXPECT_TRUE(file_.mark_synchronised_if_unused());
+  EXPECT_TRUE(end_interrupted_session(path_));
 
   // No server runs yet, so only the log can be the source of the word.
   EXPECT_TRUE(open_system_host(path_, raise_tokens_of_stopped_file).value()->map_pool_for_server());

@@ -17,12 +17,9 @@ class StoppedFileCommandsTest : public testing::Test {
  protected:
   // Such a file does not open after a restart of the machine.
   [[nodiscard]] bool has_in_use_mark() const {
-    std::byte boot_id_byte{};
-    EXPECT_TRUE(PoolFile::open(path_).value().read_bytes(kBootIdOffset, {&boot_id_byte, 1}));
-    return boot_id_byte != std::byte{};
+    return read_superblock(PoolFile::open(path_).value())->is_in_use();
   }
 
-  // The checksum of a copy is always computed.
   [[nodiscard]] Status verify_copy() const {
     const std::filesystem::path copy_path = directory_.get_path() / "copy";
     std::filesystem::copy_file(path_, copy_path);

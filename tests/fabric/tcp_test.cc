@@ -485,14 +485,11 @@ TEST_F(TcpTest, KilledPoolProcessRestartsOnItsFile) {
 }
 
 TEST_F(TcpTest, OrderlyShutdownSurvivesARestartOfTheMachine) {
-  const auto read_boot_id = [&] {
-    std::ifstream file(pool_.get_path());
-    return file.seekg(kBootIdOffset).get();
-  };
+  const PoolFile file = PoolFile::open(pool_.get_path()).value();
   start_server();
-  EXPECT_NE(read_boot_id(), 0);
+  EXPECT_EQ(read_superblock(file)->state, PoolFileState::in_use);
   EXPECT_TRUE(server_->shut_down());
-  EXPECT_EQ(read_boot_id(), 0);
+  EXPECT_EQ(read_superblock(file)->state, PoolFileState::clean);
 }
 
 TEST_F(TcpTest, NeverMixesTwoPools) {

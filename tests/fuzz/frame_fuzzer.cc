@@ -29,7 +29,7 @@ PoolService& get_service() {
 // Resets the pool, and returns a bystander that owns segment 0.
 Incarnation reset_pool(PoolService& service) {
   const Device& device = service.get_device();
-  // The last words of the port lines stay, because the service refuses a stale pool.
+  // The last word of the port lines is the port canary, which stays.
   std::byte* const permissions = device.get_address(kGeometry.get_permission_offset(SegmentId{0}));
   std::fill(device.get_address(PoolOffset{0}), permissions - sizeof(PortLine::unused),
             std::byte{0});

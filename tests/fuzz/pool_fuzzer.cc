@@ -7,7 +7,7 @@
 #include <fstream>
 
 #include "core/base/errors.h"
-#include "core/fabric/pool_file/progress_witness.h"
+#include "core/fabric/pool_file/pool_file.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
 #include "rackpool/pool.h"
@@ -32,6 +32,8 @@ std::string make_value(int index, char first_letter) {
 struct Template {
   Template() {
     std::filesystem::create_directory(directory);
+    // Each input is a new instance, with a generation record of its own.
+    setenv("RACKPOOL_STATE_DIRECTORY", directory.c_str(), 1);
     RACKPOOL_ASSERT(create_pool(directory / "pool", {.pool_bytes = 256 << 10,
                                                      .node_count = 2,
                                                      .application_count = 1,
@@ -43,9 +45,10 @@ struct Template {
     bytes = concatenate(std::ifstream(directory / "pool").rdbuf());
     const Geometry geometry = PoolFile::open(directory / "pool")->get_geometry();
     const PoolFileLayout layout(geometry);
-    progress_offset = layout.get_position(PoolProgress::get_offset(geometry));
-    // The checksum in the use mark would refuse all damage to the control words.
-    std::memset(&bytes[kBootIdOffset], 0, kLineBytes);
+    // The checksum of a clean file would refuse all damage to the control words.
+    const Superblock superblock = Superblock{.pool_id = geometry.pool_id}.with_checksum();
+    for (const std::uint64_t position : {std::uint64_t{0}, layout.trailer})
+      std::memcpy(&bytes[position + kSuperblockOffset], &superblock, sizeof superblock);
     const auto add_words = [&](std::size_t first, std::size_t end) {
       for (std::size_t offset = first; offset < end; offset += kWordBytes) {
         all_words.push_back(offset);
@@ -74,7 +77,6 @@ struct Template {
   const std::filesystem::path directory = concatenate("/dev/shm/pool-fuzzer-", getpid());
   std::string bytes;
   // Offsets in `bytes`.
-  std::size_t progress_offset = 0;
   std::vector<std::size_t> all_words;
   std::vector<std::size_t> control_words;
 };
@@ -105,11 +107,6 @@ std::string damage_bytes(const Template& pool, Bytes input) {
     if (kind == Damage::overwrite) word = damage.operand;
     std::memcpy(get_word(damage.word_index), &word, sizeof word);
   }
-  // A file whose change count is below that of the previous input would be refused as stale.
-  static std::uint64_t change_count = 0;
-  change_count += std::uint64_t{1} << 32;
-  std::memcpy(&bytes[pool.progress_offset + offsetof(PoolProgress, change_count)], &change_count,
-              sizeof change_count);
   return bytes;
 }
 

@@ -32,12 +32,16 @@ class ReleasedFixture : public test::RackFixture {
         concatenate("tar -xf '" FIXTURE_DIRECTORY "/format-", is_format_2 ? 2 : 3,
                     ".tar.xz' --no-same-owner -C ", directory_, " ", name_);
     EXPECT_EQ(std::system(command.c_str()), 0);
+    ::setenv("RACKPOOL_STATE_DIRECTORY", directory_.c_str(), 1);
     released_bytes_ = read_file(directory_ / name_ / "pool");
     // Most racks were killed, on a boot whose files in /dev/shm are gone. Without a boot id, their
     // pools pass for ones that this boot has used.
     set_boot_id("");
   }
-  ~ReleasedFixture() override { stop_pool_process(); }
+  ~ReleasedFixture() override {
+    stop_pool_process();
+    ::unsetenv("RACKPOOL_STATE_DIRECTORY");
+  }
 
   void set_boot_id(std::string boot_id) {
     boot_id.resize(kBootIdBytes);
@@ -49,6 +53,7 @@ class ReleasedFixture : public test::RackFixture {
     for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
       if (!entry.is_directory()) std::filesystem::remove(entry);
     }
+    std::filesystem::remove_all(directory_ / concatenate("rackpool-generations-", ::geteuid()));
     std::ofstream(path_) << bytes;
     std::filesystem::permissions(
         path_, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);

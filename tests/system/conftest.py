@@ -23,6 +23,16 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: not item.path.name.startswith(("test_guest_", "test_dax_")))
 
 
+@pytest.fixture(scope="session", autouse=True)
+def isolate_generation_records():
+    """A record of an earlier run would make a stored pool at the same path stale."""
+    with (tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory,
+          pytest.MonkeyPatch.context() as patch):
+        Path(directory).chmod(0o1777)
+        patch.setenv("RACKPOOL_STATE_DIRECTORY", directory)
+        yield
+
+
 @pytest.fixture
 def create_rack():
     """Returns a function that gives a Rack in a new directory, without starting it."""

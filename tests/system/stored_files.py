@@ -1,8 +1,9 @@
 """The contents of stored pools, and machines with their own boot id and /dev/shm."""
 
-import contextlib
+import collections
 import os
 import random
+import struct
 import subprocess
 import uuid
 from pathlib import Path
@@ -11,7 +12,10 @@ from rack_driver import RACKPOOL
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parents[1] / "migration/fixtures"
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-BOOT_ID_OFFSET = 2048
+SUPERBLOCK_OFFSET = 2048
+# The first fields, and two values of PoolFileState.
+Superblock = collections.namedtuple("Superblock", "pool_id instance_id generation state")
+CREATED_STATE, CLEAN_STATE = 1, 4
 PAGE_BYTES = 4096
 KEY_COUNT = 24
 
@@ -85,12 +89,12 @@ class Machine:
         self.process.communicate()
 
 
-def list_witnesses(pool_file):
-    """Returns the volatile witnesses of `pool_file`, newest first. Every pool of the user shares
-    their directory, and each new pool deletes the obsolete entries."""
-    modification_times = {}
-    for path in Path(f"/dev/shm/.rackpool-progress-{os.geteuid()}").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            if bytes(pool_file) + b"\0" in path.read_bytes():
-                modification_times[path] = path.stat().st_mtime_ns
-    return sorted(modification_times, key=modification_times.get, reverse=True)
+def read_superblock(pool_file):
+    with open(pool_file, "rb") as file:
+        file.seek(SUPERBLOCK_OFFSET)
+        return Superblock(*struct.unpack("<4Q", file.read(32)))
+
+
+def get_session_record(pool_file):
+    return Path(f"/dev/shm/.rackpool-sessions-{os.geteuid()}",
+                str(read_superblock(pool_file).instance_id))

@@ -1,4 +1,4 @@
-"""A pool file in which a port word or the change count is damaged."""
+"""A pool file in which a port word or the port canary is damaged."""
 
 import os
 import struct
@@ -25,10 +25,14 @@ def rack(make_rack):
 
 @pytest.mark.parametrize("word", [POINTER_VALUE, 0, (1 << 64) - 1])
 @pytest.mark.parametrize("should_restore", [False, True], ids=["restart", "restore"])
-def test_port_word_is_repaired_above_every_earlier_incarnation(rack, word, should_restore):
+def test_port_word_is_repaired_above_every_earlier_incarnation(make_rack, word, should_restore):
+    rack = make_rack(transport="tcp", **OPTIONS)
+    rack.put_value("key", b"saved", node=1)
     pool, incarnation = PoolFile(rack), rack.get_node_status(1)["incarnation"]
-    rack.run_command("down", "--keep-pool")
+    # The file stays in use, so the checksum of its stop includes the damage.
+    rack.run_command("fault", "kill", "--pool")
     overwrite_word(pool, pool.port_words + LINE_BYTES, word)
+    rack.run_command("down", "--keep-pool")
     if should_restore:
         rack.run_command("restore", pool.path.resolve())
     rack.start_nodes(**OPTIONS)
@@ -51,11 +55,11 @@ def test_check_reports_a_port_word_and_a_restart_resumes_reclamation(rack):
     rack.run_command("check")
 
 
-def test_check_reports_a_lower_change_count_and_restore_accepts_it(rack):
+def test_check_reports_a_lost_port_canary_and_restore_accepts_it(rack):
     pool = PoolFile(rack)
     rack.run_command("down", "--keep-pool")
     overwrite_word(pool, pool.port_words + pool.port_count * LINE_BYTES - 8, 0)
-    rack.expect_error(EXIT_CORRUPT, "its change count is 0", "check")
+    rack.expect_error(EXIT_CORRUPT, "has lost the memory of its port words", "check")
     rack.run_command("restore", pool.path.resolve())
     rack.start_nodes(**OPTIONS)
     assert rack.get_value("key") == b"saved"

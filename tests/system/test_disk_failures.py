@@ -73,22 +73,6 @@ def mount_thin_disk(tmp_path):
     run_shell(f"umount --lazy {disk.mount_point} {disk.store}")
 
 
-@pytest.mark.parametrize("transport", ["file", "tcp"])
-def test_join_on_a_full_file_system_reads_the_pool_or_fails(disk, make_rack, transport):
-    pool_file = disk.mount_point / "pool"
-    rack = make_rack(nodes=1, pool_size="32MiB", pool_file=pool_file, transport=transport)
-    rack.put_value("key", b"saved")
-    rack.run_command("down")
-    # As version 0.2.0 created it.
-    run_shell(f"fallocate --dig-holes {pool_file}")
-    rack.start_nodes(pool_file=pool_file, transport=transport)
-    fill_file_system(disk.mount_point / "filler")
-
-    result = rack.run_command("list", check=False)
-    assert result.stdout == b"key\n" or (result.returncode != 0 and any(
-        cause in result.stderr for cause in ["file system is full", "fenced"])), result
-
-
 @pytest.mark.parametrize("transport", ["file", "tcp", "native"])
 def test_new_pool_file_can_be_exported_from_a_full_file_system(disk, make_rack, tmp_path,
                                                                transport):
@@ -189,3 +173,56 @@ def test_cleaning_on_a_full_disk_fences_no_erasing_node(disk, make_rack):
     status = rack.get_node_status(0)
     (disk.mount_point / "filler").unlink()
     assert (status["state"], status["incarnation"]) == ("live", incarnation)
+
+
+def test_start_allocates_a_copy_with_holes_or_refuses_it(disk, make_rack):
+    pool_file = disk.mount_point / "pool"
+    rack = make_rack(1, "32MiB", pool_file=pool_file)
+    rack.put_value("key", b"saved")
+    rack.run_command("down", reap_timeout=0)
+    run_shell(f"fallocate --punch-hole --offset 20M --length 8M {pool_file}")
+    fill_file_system(disk.mount_point / "filler")
+    result = rack.run_command("up", pool_file=pool_file, check=False)
+    assert result.returncode != 0 and "No space left on device" in result.stderr
+    (disk.mount_point / "filler").unlink()
+    assert rack.start_nodes(pool_file=pool_file).get_value("key") == b"saved"
+    assert pool_file.stat().st_blocks * 512 >= pool_file.stat().st_size
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_running_rack_reports_a_failed_write_back_and_keeps_its_pages(disk, create_rack, transport):
+    pool_file = disk.mount_point / "pool"
+    rack = create_rack().start_nodes(1, "32MiB", None, pool_file=pool_file, transport=transport)
+    try:
+        with disk.fail_writes():
+            for key, value in VALUES.items():
+                rack.put_value(key, value)
+        # The error is seen by another program first.
+        assert subprocess.run(["sync", pool_file], capture_output=True).returncode != 0
+        wait_until(lambda: "failed writes" in rack.run_command("status").stderr)
+        rack.expect_error(EXIT_OTHER, "failed writes", "check")
+        drop_cached_pages(pool_file)
+        assert all(rack.get_value(key) == value for key, value in VALUES.items())
+    finally:
+        rack.run_command("down", check=False)
+
+
+def test_down_repeats_the_failed_writes_that_only_another_program_saw(disk, create_rack):
+    pool_file = disk.mount_point / "pool"
+    options = {"pool_file": pool_file, "transport": "native"}
+    rack = create_rack().start_nodes(1, "32MiB", None, **options)
+    with lock_cached_pages(pool_file):
+        with disk.fail_writes():
+            for key, value in VALUES.items():
+                rack.put_value(key, value)
+            rack.run_command("fault", "kill", "--pool")
+            rack.run_command("fault", "kill", "--all")
+        assert subprocess.run(["sync", pool_file], capture_output=True).returncode != 0
+        result = rack.run_command("down", check=False)
+        # The kernel may have begun the write-back before the kill.
+        if result.returncode != 0:
+            assert "failed writes" in result.stderr
+            rack.run_command("restore", pool_file)
+    drop_cached_pages(pool_file)
+    rack.start_nodes(**options)
+    assert all(rack.get_value(key) == value for key, value in VALUES.items())

@@ -198,15 +198,6 @@ def test_import_refuses_a_second_export_after_unaligned_padding(rack, tmp_path):
         rack.expect_error(EXIT_CORRUPT, "more bytes follow", "import", tmp_path / "backup")
 
 
-def test_export_refuses_to_replace_a_progress_witness(make_rack, tmp_path):
-    rack = make_rack(1, "16MiB", pool_file=tmp_path / "pool")
-    rack.put_value("key", b"saved")
-    (tmp_path / "link").symlink_to("pool.progress")
-    for name in ("pool.progress", "link"):
-        rack.expect_error(EXIT_USAGE, "is the progress witness", "export", tmp_path / name)
-    rack.run_command("export", tmp_path / "backup.progress")
-
-
 def test_export_to_a_descriptor_never_damages_an_earlier_export(rack, tmp_path):
     backup = tmp_path / "backup"
 

@@ -82,4 +82,4 @@ def test_interrupted_first_start_without_o_tmpfile_can_be_repeated(create_rack, 
     rack.run_command("down", check=False)
     assert run_up_without_o_tmpfile() == 0
     rack.put_value("key", b"saved")
-    assert {path.name for path in directory.iterdir()} <= {"pool", "pool.progress"}
+    assert {path.name for path in directory.iterdir()} <= {"pool"}

@@ -137,3 +137,16 @@ def test_migrated_pool_tells_colliding_lock_names_apart(
         holder.stdout.readline()
         rack.run_command("lock", COLLIDING_NAMES[1], "--", "true", timeout="0")
     assert holder.returncode == 0
+
+
+@needs_root
+def test_copy_from_before_the_migration_is_refused(create_machine_rack, tmp_path):  # noqa: F811
+    directory, token = extract_released_pool(tmp_path, "3-1745819", "file")
+    path, rack = directory / "pool", create_machine_rack()
+    copy_file(path, tmp_path / "backup")
+    expect_generation(rack, path, "file", 1, token)
+    rack.run_command("down", reap_timeout=0)
+    copy_file(tmp_path / "backup", path)
+    rack = create_machine_rack()
+    expect_refusal(rack, path, "file", "is stale")
+    expect_usable_after_restore(rack, path, "file", token)

@@ -74,12 +74,11 @@ def remove_shared_memory(machine):
 
 
 def save_value_and_log_out(rack, machine, pool_file=None):
-    rack.start_nodes(1, "16MiB", pool_file=pool_file)
+    rack.start_nodes(1, "16MiB", pool_file=pool_file, transport="tcp")
     rack.put_value("key", b"saved")
-    if pool_file is None:
-        # `down --keep-pool` would move this pool to the disk.
-        rack.run_command("leave")
-        remove_shared_memory(machine)
+    # A pool process that stops cleanly saves a snapshot.
+    rack.run_command("fault", "kill", "--pool")
+    remove_shared_memory(machine)
     rack.run_command("down", "--keep-pool", reap_timeout=0)
     remove_shared_memory(machine)
 

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from rack_driver import IS_SANITIZED, RACKPOOL
-from stored_files import BOOT_ID_OFFSET
+from stored_files import CLEAN_STATE, CREATED_STATE, read_superblock
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs descriptors of its own")
@@ -20,7 +20,7 @@ def test_start_at_the_descriptor_limit_leaves_the_file_stopped(make_rack, tmp_pa
          "--listen=127.0.0.1:0", "--threads=8", "--credentials", tmp_path / "credentials"],
         capture_output=True, text=True, timeout=30)
     assert result.returncode == 1 and "Too many open files" in result.stderr, result.stderr
-    assert pool_file.read_bytes()[BOOT_ID_OFFSET] == 0
+    assert read_superblock(pool_file).state in (CREATED_STATE, CLEAN_STATE)
 
 
 def test_start_on_a_busy_port_leaves_the_file_stopped(make_rack, tmp_path):
@@ -34,4 +34,4 @@ def test_start_on_a_busy_port_leaves_the_file_stopped(make_rack, tmp_path):
              tmp_path / "credentials", f"--listen=127.0.0.1:{listener.getsockname()[1]}"],
             capture_output=True, text=True, timeout=30)
     assert result.returncode == 1 and "cannot listen" in result.stderr, result.stderr
-    assert pool_file.read_bytes()[BOOT_ID_OFFSET] == 0
+    assert read_superblock(pool_file).state in (CREATED_STATE, CLEAN_STATE)

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from rack_driver import EXIT_CORRUPT, EXIT_OTHER, Rack, is_running, needs_root, wait_until
-from stored_files import list_witnesses, start_rack, take_token
+from stored_files import get_session_record, start_rack, take_token
 from test_missing_pool import unprivileged_rack  # noqa: F401
 
 REFUSAL = "is stale"
@@ -63,20 +63,19 @@ def test_killed_pool_process_refuses_a_directory_that_lost_its_writes(create_rac
     assert rack.get_value("key") == b"old"
 
 
-def test_older_copy_is_refused_after_a_restart_of_the_machine(create_rack, tmp_path):
+def test_only_the_newest_stopped_copy_is_accepted(create_rack, tmp_path):
     pool_file = tmp_path / "pool"
     rack = create_rack()
     for copy in ("older", "newest"):
         start_rack(rack, pool_file, "tcp").run_command("down")
         shutil.copy(pool_file, tmp_path / copy)
-    list_witnesses(pool_file)[0].unlink()
     (tmp_path / "older").rename(pool_file)
     rack.expect_error(EXIT_CORRUPT, REFUSAL, "up", pool_file=pool_file, transport="tcp")
     (tmp_path / "newest").rename(pool_file)
     start_rack(rack, pool_file, "tcp")
 
 
-def test_running_nodes_refuse_an_older_pool_that_has_no_witness(create_rack, tmp_path):
+def test_running_nodes_refuse_an_older_pool_that_its_pool_process_accepts(create_rack, tmp_path):
     pool_file = tmp_path / "pool"
     rack = start_rack(create_rack(), pool_file, "tcp")
     rack.put_value("key", b"old")
@@ -84,10 +83,9 @@ def test_running_nodes_refuse_an_older_pool_that_has_no_witness(create_rack, tmp
     epoch = rack.get_status()["pool"]["safe_epoch"]
     wait_until(lambda: rack.get_status()["pool"]["safe_epoch"] > epoch + 10)
     stop_process(rack.get_status()["pool"]["pid"], signal.SIGKILL)
-    # The pool process itself would refuse the file without this witness, so only its count is lost.
-    with list_witnesses(pool_file)[0].open("r+b") as witness:
-        witness.write(bytes(8))
-    (tmp_path / "pool.progress").unlink()
+    # The first word is the round count.
+    with get_session_record(pool_file).open("r+b") as record:
+        record.write(bytes(8))
     (tmp_path / "copy").rename(pool_file)
     rack.run_command("fault", "restart", "--pool")
     for node in (0, 1):
@@ -96,7 +94,7 @@ def test_running_nodes_refuse_an_older_pool_that_has_no_witness(create_rack, tmp
 
 
 @needs_root
-def test_restore_by_root_gives_the_witness_to_the_owner(unprivileged_rack):  # noqa: F811
+def test_owner_starts_a_file_that_root_has_restored(unprivileged_rack):  # noqa: F811
     rack, _ = unprivileged_rack
     original, pool_file = (rack.directory.with_name(name) for name in ("original", "pool"))
     start_rack(rack, original, "file").put_value("key", b"saved")
@@ -105,8 +103,3 @@ def test_restore_by_root_gives_the_witness_to_the_owner(unprivileged_rack):  # n
     Rack(rack.directory).run_command("restore", pool_file)
     assert start_rack(rack, pool_file, "tcp").get_value("key") == b"saved"
     rack.run_command("down", reap_timeout=0)
-
-    # As after a restore by an earlier release.
-    os.chown(f"{pool_file}.progress", 0, 0)
-    result = rack.run_command("up", pool_file=pool_file, check=False)
-    assert result.returncode != 0 and 'pool.progress": Permission denied' in result.stderr

@@ -47,7 +47,8 @@ def test_tokens_of_a_new_pool_exceed_those_of_its_predecessor(create_rack, trans
 
 @needs_root
 @pytest.mark.parametrize("transport", TRANSPORTS)
-def test_older_copy_repeats_no_token_after_a_reboot(create_rack, tmp_path, transport):
+def test_older_copy_repeats_no_token_on_another_machine(create_rack, tmp_path, monkeypatch,
+                                                        transport):
     rack, pool_file, copy = create_rack(), tmp_path / "pool", tmp_path / "copy"
     start_rack(rack, transport, pool_file=pool_file).run_command("down", reap_timeout=0)
     copy_file(pool_file, copy)
@@ -55,6 +56,7 @@ def test_older_copy_repeats_no_token_after_a_reboot(create_rack, tmp_path, trans
     rack.run_command("down", reap_timeout=0)
     machine = Machine(tmp_path / "machine")
     rebooted_rack = type(rack)(rack.directory, machine.program)
+    monkeypatch.setenv("RACKPOOL_STATE_DIRECTORY", str(tmp_path / "machine"))
     try:
         assert take_token(start_rack(rebooted_rack, transport, pool_file=copy)) > token
         rebooted_rack.run_command("check")
@@ -110,10 +112,8 @@ def test_application_is_not_fenced_after_chroot(create_rack, start_application, 
 
 
 @needs_root
-@pytest.mark.parametrize("is_moved, is_killed", [
-    (False, False), (True, False), pytest.param(False, True, marks=pytest.mark.xfail(
-        reason="no process remains to mark the file", raises=AssertionError, strict=True))],
-    ids=["down", "moved", "killed"])
+@pytest.mark.parametrize("is_moved, is_killed", [(False, False), (True, False), (False, True)],
+                         ids=["down", "moved", "killed"])
 def test_file_opens_after_a_reboot_if_its_fenced_application_has_left(
         create_rack, start_application, tmp_path, is_moved, is_killed):
     pool_file = tmp_path / "pool"
@@ -121,7 +121,6 @@ def test_file_opens_after_a_reboot_if_its_fenced_application_has_left(
     application = start_application(rack)
     assert application.call("put", "key", "saved") == "ok"
     if is_killed:
-        # A running application would mark the file as soon as it is fenced, and race with the kill.
         application.process.send_signal(signal.SIGSTOP)
     rack.run_command("down", *["--keep-pool"] * is_moved, reap_timeout=0)
     if is_moved:

@@ -1,13 +1,14 @@
-"""The commands of rackpool.service keep a pool in memory across a stop and a start."""
+"""The commands of rackpool.service keep a pool in memory across a stop, a reboot and a start."""
 
+import os
 import re
+import signal
 import subprocess
 
 import pytest
 
-from rack_driver import (EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY, needs_root,
-                         wait_until)
-from stored_files import Machine
+from rack_driver import (EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY, is_running,
+                         needs_root, wait_until)
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
 
 UNIT_DIRECTORY = SOURCE_DIRECTORY / "packaging/systemd"
@@ -47,43 +48,57 @@ def test_failed_start_keeps_the_pool(make_rack, tmp_path):
     assert rack.get_value("key") == b"saved"
 
 
-@needs_root
-def test_start_after_a_reboot_creates_a_new_pool(make_rack):
-    rack = make_rack(1, pool_size="64MiB")
-    rack.put_value("key", b"saved")
-    rack.run_command("down", "--keep-pool", reap_timeout=0)
+def reboot_machine(rack):
     subprocess.run(["umount", "--lazy", rack.directory / "pool-memory"], check=True)
-    rack.run_command("down", "--keep-pool")
-    rack.start_nodes(1, pool_size="64MiB")
-    assert rack.run_command("get", "key", check=False).returncode == EXIT_NOT_FOUND
 
 
 @needs_root
-@pytest.mark.parametrize("unit_name, stop_arguments", [
-    ("rackpool.service", ["down", "--keep-pool", "--reap-timeout=0"]),
-    ("rackpool-node.service", ["leave"])], ids=["rack", "node"])
-def test_pool_file_opens_after_a_shutdown_that_ends_an_application_last(
-        make_rack, tmp_path, unit_name, stop_arguments):
-    pool_file = tmp_path / "pool"
-    rack = make_rack(1, "16MiB", pool_file=pool_file)
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_values_survive_a_reboot_with_the_packaged_settings(create_rack, tmp_path, transport):
+    rack, settings = create_rack(), tmp_path / "rackpool.toml"
+    text = (SOURCE_DIRECTORY / "packaging/rackpool.toml").read_text()
+    settings.write_text(text.replace('size = "1GiB"', f'size = "64MiB"\ntransport = "{transport}"')
+                        .replace("127.0.0.1:9470", "127.0.0.1:0"))
+    run_unit_commands(rack, r"ExecStart\w*", settings)
+    for value in (b"first", b"second"):
+        rack.put_value("key", value)
+        run_unit_commands(rack, "ExecStop", settings)
+        reboot_machine(rack)
+        run_unit_commands(rack, r"ExecStart\w*", settings)
+        assert rack.get_value("key") == value
+    rack.run_command("check")
+    rack.run_command("down")
+    rack.assert_removed()
+
+
+@needs_root
+def test_values_of_a_pool_process_survive_a_reboot(create_rack):
+    """rackpool-pool.service stops it with SIGTERM, and runs no command."""
+    rack, options = create_rack(), {"listen": "127.0.0.1:0", "nodes": 1, "pool_size": "16MiB"}
+    rack.run_command("pool", "--detach", **options)
+    rack.run_command("node", "--detach")
     rack.put_value("key", b"saved")
-    with rack.spawn_command("import", "-") as application:
-        wait_until(lambda: len(rack.get_status()["nodes"]) == 2)
-        rack.run_command(*stop_arguments)
-        application.kill()
-    unit_text = (UNIT_DIRECTORY / unit_name).read_text()
-    for dependency_name in re.findall(r"(?m)^Wants=.*?(rackpool\S*)", unit_text):
-        dependency_text = (UNIT_DIRECTORY / dependency_name).read_text()
-        assert {"DefaultDependencies=no", "After=local-fs.target", "Conflicts=shutdown.target",
-                "Before=basic.target shutdown.target"} <= set(dependency_text.splitlines())
-        rack.run_command(*re.search("ExecStop=/usr/bin/rackpool (.*)", dependency_text)[1].split())
-    machine = Machine(tmp_path / "machine")
-    rebooted_rack = type(rack)(tmp_path / "rack", machine.program)
-    try:
-        assert rebooted_rack.start_nodes(pool_file=pool_file).get_value("key") == b"saved"
-    finally:
-        rebooted_rack.run_command("down", reap_timeout=0)
-        machine.close()
+    rack.run_command("leave")
+    pid = rack.get_status()["pool"]["pid"]
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_running(pid))
+    reboot_machine(rack)
+    rack.run_command("pool", "--detach", **options)
+    assert rack.run_command("list").stdout == b"key\n"
+
+
+@needs_root
+def test_start_after_a_power_loss_serves_no_older_snapshot(make_rack):
+    rack = make_rack(1, "16MiB", transport="tcp")
+    rack.put_value("key", b"old")
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    rack.start_nodes(1, "16MiB", transport="tcp").put_value("key", b"new")
+    rack.run_command("fault", "kill", "--pool")
+    rack.run_command("fault", "kill", "--all")
+    reboot_machine(rack)
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    assert "is gone with its values" in rack.run_command("up", nodes=1, pool_size="16MiB").stderr
+    assert rack.run_command("get", "key", check=False).returncode == EXIT_NOT_FOUND
 
 
 def test_single_machine_service_restarts_after_a_failure():

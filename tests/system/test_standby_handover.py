@@ -8,11 +8,10 @@ import time
 import pytest
 
 from rack_driver import is_running, needs_root, wait_until
-from stored_files import BOOT_ID_OFFSET
+from stored_files import CLEAN_STATE, get_session_record, read_superblock
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
 from test_lost_pages import take_token
 from test_native_failover import is_serving
-from test_pool_witnesses import list_witnesses
 
 
 def start_pool_processes(create_rack, pool_file):
@@ -32,9 +31,7 @@ def stop_pool_process(rack):
 
 
 def is_synchronised(pool_file):
-    with pool_file.open("rb") as file:
-        file.seek(BOOT_ID_OFFSET)
-        return file.read(8) == bytes(8)
+    return read_superblock(pool_file).state == CLEAN_STATE
 
 
 @pytest.mark.deadline
@@ -64,13 +61,10 @@ def test_clean_stop_synchronises_the_file_if_the_standby_has_just_died(create_ra
 
 
 @needs_root
-def test_standby_takes_over_after_the_volatile_witness_was_deleted(create_rack, tmp_path):
+def test_standby_takes_over_after_the_session_record_was_deleted(create_rack, tmp_path):
     pool_file = tmp_path / "pool"
     server, standby = start_pool_processes(create_rack, pool_file)
-    witnesses = list_witnesses(pool_file)
-    assert witnesses
-    for witness in witnesses:
-        witness.unlink()
+    get_session_record(pool_file).unlink()
     stop_pool_process(server)
     wait_until(lambda: is_serving(standby))
     stop_pool_process(standby)

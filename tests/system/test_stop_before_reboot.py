@@ -1,4 +1,4 @@
-"""A pool file after an orderly stop of its last node, a reboot, or a change of the clock."""
+"""A pool file after an orderly stop of its last node, and a reboot."""
 
 import fcntl
 import os
@@ -6,19 +6,18 @@ import signal
 import struct
 import subprocess
 import time
+from contextlib import closing
 
 import pytest
 
 from ports import reserve_port
-from rack_driver import EXIT_CORRUPT, Rack, is_running, needs_root, wait_until
-from stored_files import BOOT_ID_OFFSET, BOOT_ID_PATH, Machine, copy_file, take_token
+from rack_driver import Rack, is_running, needs_root, wait_until
+from stored_files import CLEAN_STATE, Machine, read_superblock, take_token
 
 pytestmark = needs_root
 
-# PoolFile::kMarkLock, for which a joining node waits just before it marks the file as in use.
-MARK_LOCK = 1 << 42
-# UseMark::kPending.
-PENDING_MARK = 5
+# kServerLock, with which a test imitates a starting executor, and the lock of a node that waits.
+SERVER_LOCK, REQUESTER_LOCK = 1, 4
 
 
 @pytest.fixture
@@ -96,10 +95,10 @@ def test_stop_signal_during_the_join(rack, pool_file, tmp_path):
     rack.run_command("leave")
     with pool_file.open("r+b") as file:
         fcntl.fcntl(file, fcntl.F_OFD_SETLK,
-                    struct.pack("hhqqi", fcntl.F_WRLCK, 0, MARK_LOCK, 1, 0))
+                    struct.pack("hhqqi", fcntl.F_WRLCK, 0, SERVER_LOCK, 1, 0))
         node = rack.spawn_command("node")
-        waiter = f":{pool_file.stat().st_ino} {MARK_LOCK} "
-        wait_until(lambda: any("->" in line and waiter in line for line in open("/proc/locks")))
+        requester = f":{pool_file.stat().st_ino} {REQUESTER_LOCK} "
+        wait_until(lambda: requester in open("/proc/locks").read())
         node.send_signal(signal.SIGTERM)
         assert any(b"leaving the rack" in line for line in node.stderr)
     log = node.communicate()[1]
@@ -116,8 +115,8 @@ def test_refused_join_does_not_mark_a_stopped_file(rack, pool_file, tmp_path):
 
 
 @pytest.mark.parametrize("transport", ["file", "tcp", "native"])
-def test_start_that_cannot_create_its_witness_does_not_change_the_file(create_rack, pool_file,
-                                                                       tmp_path, transport):
+def test_start_that_cannot_create_its_session_record_does_not_change_the_file(
+        create_rack, pool_file, tmp_path, transport):
     options = {"pool_file": pool_file, "transport": transport, "cache_mode": None}
     rack = create_rack().start_nodes(1, "16MiB", **options)
     token = take_token(rack)
@@ -136,43 +135,23 @@ def test_start_that_cannot_create_its_witness_does_not_change_the_file(create_ra
         machine.close()
 
 
-def test_next_writer_raises_the_tokens_after_an_interrupted_start(rack, pool_file):
-    rack.run_command("down", "--keep-pool", reap_timeout=0)
-    with pool_file.open("r+b") as file:
-        file.seek(BOOT_ID_OFFSET)
-        file.write(struct.pack("40sQ", BOOT_ID_PATH.read_bytes().strip(), PENDING_MARK))
-    start_time_ns = time.time_ns()
-    assert take_token(rack.start_nodes(pool_file=pool_file)) > start_time_ns
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_application_that_outlives_the_rack_is_killed(rack, pool_file, tmp_path, signal_number):
+    """No command runs between the application's death and the reboot."""
+    with rack.spawn_command("import", "-") as application:
+        wait_until(lambda: len(rack.get_status()["nodes"]) == 2)
+        rack.run_command("down", "--keep-pool", reap_timeout=0)
+        application.send_signal(signal_number)
+    wait_until(lambda: read_superblock(pool_file).state == CLEAN_STATE)
+    expect_value_after_reboot(rack, tmp_path / "machine")
 
 
-def test_tokens_exceed_the_time_of_the_last_stop_if_the_clock_is_behind(rack, pool_file):
-    rack.run_command("down", reap_timeout=0)
-    stop_time_ns = time.time_ns() + 3600 * 10**9
-    os.utime(f"{pool_file}.progress", ns=(stop_time_ns, stop_time_ns))
-    rack.run_command("restore", pool_file)
-    assert take_token(rack.start_nodes(pool_file=pool_file)) > stop_time_ns - 10**9
-
-
-@pytest.mark.xfail(reason="both witnesses are lost with the newer file", raises=AssertionError,
-                   strict=True)
-def test_older_copy_without_its_witnesses_is_refused(rack, pool_file, tmp_path):
-    rack.run_command("down", reap_timeout=0)
-    copy_file(pool_file, tmp_path / "copy")
-    rack.start_nodes(pool_file=pool_file).put_value("newer key", b"saved")
-    rack.run_command("down", "--keep-pool", reap_timeout=0)
-    (tmp_path / "copy").replace(pool_file)
-    (tmp_path / "pool.progress").unlink()
-    machine = Machine(tmp_path / "machine")
-    try:
-        Rack(rack.directory, machine.program).expect_error(EXIT_CORRUPT, "is stale", "list")
-    finally:
-        machine.close()
-
-
-@pytest.mark.xfail(reason="a new pool knows only the clock", raises=AssertionError, strict=True)
-def test_new_pool_exceeds_tokens_that_are_ahead_of_the_clock(rack, pool_file):
-    rack.run_command("down", reap_timeout=0)
-    os.utime(f"{pool_file}.progress", (time.time() + 3600,) * 2)
-    token = take_token(rack.start_nodes(pool_file=pool_file))
-    rack.run_command("down", reap_timeout=0)
-    assert take_token(rack.start_nodes(1, "16MiB")) > token
+def test_fault_that_overlaps_the_exit_of_the_last_node(rack, pool_file, tmp_path):
+    for attempt in range(5):
+        with rack.spawn_command("leave"):
+            rack.run_command("fault", "cut", node=0)
+        wait_until(lambda: read_superblock(pool_file).state == CLEAN_STATE)
+        with closing(Machine(tmp_path / f"machine-{attempt}")) as machine:
+            assert b"Values: 1" in Rack(rack.directory, machine.program).run_command("check").stdout
+        rack.run_command("fault", "heal", node=0)
+        rack.inject_fault("restart", 0)

@@ -199,16 +199,16 @@ def test_interrupted_copy_onto_the_original_path_is_refused(create_machine_rack,
 
 
 @for_each_transport
-def test_daemons_do_not_repeat_the_verification_after_a_reboot(create_machine_rack, tmp_path,
-                                                               transport):
-    """Their start has a timeout, which the index of a large pool would exceed."""
+def test_nodes_do_not_repeat_the_verification_after_a_reboot(create_machine_rack, tmp_path,
+                                                             transport):
+    """Only the executor reads the index of a stopped pool."""
     index_capacity = 2_000_000
     for _ in range(2):
         rack = create_machine_rack().start_nodes(
             2, "16MiB", None, pool_file=tmp_path / "pool", transport=transport,
             index_capacity=index_capacity)
         read_byte_counts = [int(re.search(r"rchar: (\d+)", Path(f"/proc/{pid}/io").read_text())[1])
-                            for pid in list_process_ids(rack)]
+                            for pid in (node["pid"] for node in rack.get_status()["nodes"])]
         stop_rack(rack)
         assert max(read_byte_counts) < 8 * index_capacity
 

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "core/base/parallel.h"
+#include "core/fabric/pool_file/pool_snapshot.h"
 #include "core/fabric/transport/file/executor_launcher.h"
 #include "core/fabric/transport/file/file_executor.h"
 #include "core/pool/pool_counters.h"
@@ -62,9 +63,12 @@ int main(int argc, char** argv) {
   using namespace rackpool;
   if (argc != 2) return 2;
   reset_process_state();
+  const std::optional<SnapshotWriter> snapshot_writer = SnapshotWriter::open(argv[1]);
   const Status status = catch_exceptions(
       [&] { return run_file_executor(argv[1], prepare_file, [] { send_start_response({}); }); });
   send_start_response(status);
+  // `rackpool down --keep-pool` repeats a save that has failed, and reports the error.
+  if (status && snapshot_writer) std::ignore = snapshot_writer->save_snapshot();
   // The leak sanitizer's check at exit needs ptrace, which PR_SET_DUMPABLE has denied.
   _exit(status ? 0 : 1);
 }

@@ -1,7 +1,10 @@
 #include "core/pool/pool_counters.h"
 
+#include <unistd.h>
+
 #include "core/base/errors.h"
-#include "core/fabric/pool_file/progress_witness.h"
+#include "core/fabric/pool_file/generation_record.h"
+#include "core/fabric/pool_file/restore_state.h"
 #include "core/fabric/transport/ring/redo_log.h"
 #include "core/layout/node_record.h"
 #include "core/locks/grant_canary.h"
@@ -25,12 +28,6 @@ Status store_replicas(const PoolFile& file, const ReplicatedCounter& counter, st
   return {};
 }
 
-// No counter rises by one per nanosecond, so the clock exceeds every token, also those that follow
-// an earlier call.
-std::uint64_t read_clock_token() {
-  return std::chrono::system_clock::now().time_since_epoch() / Duration(1);
-}
-
 // Returns the token counters, and the free lock grants that follow them.
 WordFill make_initial_tokens(const Layout& layout, std::uint64_t token) {
   constexpr std::uint64_t kCounterBytes = kTokenStripeCount * kLineBytes;
@@ -51,7 +48,7 @@ WordFill make_initial_tokens(const Layout& layout, std::uint64_t token) {
 
 std::vector<WordFill> make_initial_fills(const Layout& layout, std::uint64_t min_token) {
   std::vector<WordFill> fills = layout.list_initial_fills();
-  fills.push_back(make_initial_tokens(layout, std::max(min_token, read_clock_token())));
+  fills.push_back(make_initial_tokens(layout, std::max(min_token, read_token_floor(geteuid()))));
   return fills;
 }
 
@@ -69,8 +66,7 @@ Status reset_lock_grants(const PoolFile& file, const Layout& layout) {
 }
 
 Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
-  // A clock that is behind, as before its first synchronisation, does not exceed the last stop.
-  std::uint64_t token = std::max(read_clock_token(), ProgressWitness::read_persist_time_ns(file));
+  std::uint64_t token = read_token_floor(file);
   for (std::uint64_t stripe = 0; stripe < kTokenStripeCount; ++stripe) {
     RACKPOOL_ASSIGN(tokens, load_replicas(file, make_token_counter(layout, stripe)));
     if (tokens.has_majority()) token = std::max(token, tokens.get_median());

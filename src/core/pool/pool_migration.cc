@@ -4,7 +4,6 @@
 
 #include "core/base/errors.h"
 #include "core/pool/migration/migration.h"
-#include "core/pool/port_repair.h"
 #include "rackpool/pool.h"
 
 namespace rackpool {
@@ -30,18 +29,13 @@ Result<PoolFile> open_migrated_file(const fs::path& path) {
   RACKPOOL_TRY(file);
   // Another process's migration makes the file valid shortly before it admits nodes again.
   RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), LOCK_SH));
-  const Status status = file->verify_checksum();
-  // `move_unused_pool` holds that lock too, and replaces the file.
-  if (file->is_replaced()) return open_migrated_file(path);
-  RACKPOOL_TRY(status);
-  RACKPOOL_TRY(verify_lineage(*file));
   RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), LOCK_UN));
   return file;
 }
 
 Status migrate_pool(const fs::path& path) {
-  if (PoolFile::has_magic_number(path)) RACKPOOL_TRY(open_migrated_file(path));
-  return {};
+  if (!PoolFile::has_magic_number(path)) return {};
+  return open_migrated_file(path).and_then(&PoolFile::verify_checksum);
 }
 
 }  // namespace rackpool

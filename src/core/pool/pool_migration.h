@@ -6,7 +6,7 @@
 
 namespace rackpool {
 
-// As PoolFile::open, after the conversion and the verification of `migrate_pool`.
+// As PoolFile::open, after the conversion of `migrate_pool`. The executor verifies the checksum.
 [[nodiscard]] Result<PoolFile> open_migrated_file(const std::filesystem::path& path);
 
 }  // namespace rackpool

@@ -6,7 +6,8 @@
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
-#include "core/fabric/pool_file/progress_witness.h"
+#include "core/fabric/pool_file/restore_state.h"
+#include "core/fabric/port_line.h"
 #include "core/heap/segment_state.h"
 #include "core/membership/control_damage.h"
 #include "core/membership/lease_timing.h"
@@ -20,14 +21,14 @@ namespace rackpool {
 namespace {
 
 // Returns the file with an exclusive lock, in the current format, and marked as being restored.
-Result<PoolFile> begin_restore(const std::filesystem::path& path) {
+Result<PoolFile> open_for_restore(const std::filesystem::path& path) {
   if (std::error_code error; is_character_file(path, error)) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate(path, " is a DAX device, which other hosts may be using"));
   }
   RACKPOOL_TRY(migration::migrate_released_pool(path, /*is_restoring=*/true));
   RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
-  RACKPOOL_TRY(file.mark_restoring());
+  RACKPOOL_TRY(begin_restore(file));
   return std::move(file);
 }
 
@@ -71,6 +72,7 @@ Result<Incarnation> revoke_ports(const PoolFile& file, std::span<const Incarnati
   for (std::size_t id = 0; id < file.get_geometry().port_count; ++id) {
     std::uint64_t& word = words[id * kWordsPerLine];
     const Incarnation incarnation = std::max(PortWord::decode(word).incarnation, writers[id]);
+    words[id * kWordsPerLine + offsetof(PortLine, faults) / kWordBytes] = 0;
     if (incarnation != Incarnation::none) word = PortWord{incarnation, PortState::revoked}.encode();
   }
   RACKPOOL_TRY(file.write_words(PoolOffset{0}, words));
@@ -91,19 +93,17 @@ Status rebuild_segments(const PoolFile& file, const Layout& layout) {
 }  // namespace
 
 Status restore_pool(const std::filesystem::path& path) {
-  RACKPOOL_ASSIGN(file, begin_restore(path));
+  RACKPOOL_ASSIGN(file, open_for_restore(path));
   RACKPOOL_TRY(file.set_pool_id(get_system_runtime().get_random() | 1));
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
   RACKPOOL_TRY(repair_port_words(file, layout));
-  RACKPOOL_TRY(repair_lineage(file));
   RACKPOOL_TRY(rebuild_segments(file, layout));
   RACKPOOL_TRY(clear_control_words(file, layout));
   RACKPOOL_TRY(reset_epochs(file, layout));
   RACKPOOL_TRY(raise_fencing_tokens(file, layout));
   // The command of a lock that was extended may still be running.
   get_system_runtime().sleep_for(LeaseTiming(layout.parameters, {}).lock_extension);
-  RACKPOOL_TRY(ProgressWitness::retire_witnessed_id(file));
-  return file.mark_synchronised();
+  return end_restore(file);
 }
 
 }  // namespace rackpool

@@ -3,8 +3,6 @@
 #include <map>
 
 #include "core/base/errors.h"
-#include "core/base/runtime.h"
-#include "core/fabric/pool_file/progress_witness.h"
 #include "core/layout/node_record.h"
 #include "core/membership/memory_loss.h"
 
@@ -20,24 +18,6 @@ bool is_valid_port_word(NodeId node_id, std::uint64_t word) {
                        to_integer(port.incarnation) >= kMaxNodeCount &&
                        port.state != PortState::unused && port.state <= PortState::revoked &&
                        (!port.is_quarantined || port.state == PortState::revoked));
-}
-
-Result<std::uint64_t> read_word(const PoolFile& file, PoolOffset offset) {
-  std::uint64_t word = 0;
-  RACKPOOL_TRY(file.read_words(offset, {&word, 1}));
-  return word;
-}
-
-// The first writer chooses the lineage before it changes any other word, so that is read last.
-Result<bool> is_lineage_lost(const PoolFile& file, const Layout& layout) {
-  Status status;
-  const WordExecutor execute = make_file_executor(file, status);
-  const bool is_used =
-      ReplicatedCounter(layout, layout.epoch).load_stable(execute) != ReplicaValues{} ||
-      are_all_port_words_lost(execute, layout);
-  RACKPOOL_TRY(status);
-  RACKPOOL_ASSIGN(lineage, read_word(file, PoolProgress::get_offset(layout.geometry)));
-  return is_used && lineage == 0;
 }
 
 }  // namespace
@@ -80,7 +60,7 @@ Status repair_port_words(const PoolFile& file, const Layout& layout) {
   RACKPOOL_TRY(file.read_words(PoolOffset{0}, words));
   Status status;
   const WordExecutor execute = make_file_executor(file, status);
-  RACKPOOL_ASSIGN(is_every_zero_lost, is_lineage_lost(file, layout));
+  RACKPOOL_ASSIGN(is_every_zero_lost, file.is_port_canary_lost());
   is_every_zero_lost = is_every_zero_lost || are_all_port_words_lost(execute, layout);
   const std::vector<std::uint64_t> previous_words = words;
   for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
@@ -101,27 +81,6 @@ Status repair_port_words(const PoolFile& file, const Layout& layout) {
     }
   }
   return words == previous_words ? status : file.write_words(PoolOffset{0}, words);
-}
-
-Status verify_lineage(const PoolFile& file) {
-  // A DAX device has no lineage.
-  if (std::error_code error; is_character_file(file.get_path(), error)) return {};
-  RACKPOOL_ASSIGN(lineage, read_word(file, PoolProgress::get_offset(file.get_geometry())));
-  if (lineage != 0) return {};
-  // Each join reports invalid settings.
-  const Result<Layout> layout = Layout::parse(file.get_geometry());
-  if (!layout) return {};
-  RACKPOOL_ASSIGN(is_lost, is_lineage_lost(file, *layout));
-  if (!is_lost) return {};
-  return make_restorable_error(file.get_path(), "has lost the memory of its port words");
-}
-
-Status repair_lineage(const PoolFile& file) {
-  const PoolOffset offset = PoolProgress::get_offset(file.get_geometry());
-  RACKPOOL_ASSIGN(lineage, read_word(file, offset));
-  if (lineage != 0) return {};
-  lineage = get_system_runtime().get_random() | 1;
-  return file.write_words(offset, {&lineage, 1});
 }
 
 }  // namespace rackpool

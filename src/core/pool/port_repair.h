@@ -18,14 +18,6 @@ namespace rackpool {
 // that exceeds all earlier ones. No node or pool process uses `file`.
 [[nodiscard]] Status repair_port_words(const PoolFile& file, const Layout& layout);
 
-// Fails with `corrupt` if `file` has been used and has lost its lineage, which follows the last
-// port word. Nothing may then show which ports were used, so `repair_port_words` replaces every
-// zero.
-[[nodiscard]] Status verify_lineage(const PoolFile& file);
-
-// Gives `file` a lineage if it has none. No node or pool process uses `file`.
-[[nodiscard]] Status repair_lineage(const PoolFile& file);
-
 // Returns an executor of loads from `file`. After a read error it sets `status`, and loads
 // all-ones. Each call reads a page once, at the first load from it.
 [[nodiscard]] WordExecutor make_file_executor(const PoolFile& file, Status& status);

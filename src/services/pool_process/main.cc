@@ -16,7 +16,9 @@
 #include "core/base/parallel.h"
 #include "core/base/standard_descriptors.h"
 #include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/pool_file/pool_snapshot.h"
 #include "core/pool/pool_counters.h"
+#include "core/pool/stored_pool.h"
 #include "rackpool/pool.h"
 #include "services/daemon/layout.h"
 #include "services/daemon/settings.h"
@@ -68,6 +70,18 @@ Result<int> serve_mailboxes(const std::filesystem::path& pool_file, const sigset
 }
 
 // Returns the exit code.
+Result<int> serve_connections(const PoolServerOptions& options, const sigset_t& stop_signals) {
+  auto result = catch_exceptions([&] { return PoolServer::start(options); });
+  // A failed start may have begun a session. It has released its descriptors by now.
+  if (!result) std::ignore = end_interrupted_session(options.pool_file);
+  RACKPOOL_ASSIGN(server, std::move(result));
+  std::cout << "listening on " << server->get_address() << '\n' << std::flush;
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  return server->shut_down().map([] { return 0; });
+}
+
+// Returns the exit code.
 Result<int> serve_until_signal(const PoolServerOptions& options) {
   RACKPOOL_TRY(reserve_standard_descriptors());
   sigset_t signals;
@@ -85,15 +99,12 @@ Result<int> serve_until_signal(const PoolServerOptions& options) {
   populate_code_pages();
   RACKPOOL_TRY(migrate_pool(options.pool_file));
   RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
-  if (file.get_geometry().is_native != 0) return serve_mailboxes(options.pool_file, signals);
-  auto result = catch_exceptions([&] { return PoolServer::start(options); });
-  // A failed start may have marked the file as in use. It has released its descriptors by now.
-  if (!result) std::ignore = file.mark_synchronised_if_unused();
-  RACKPOOL_ASSIGN(server, std::move(result));
-  std::cout << "listening on " << server->get_address() << '\n' << std::flush;
-  int signal_number = 0;
-  sigwait(&signals, &signal_number);
-  return server->shut_down().map([] { return 0; });
+  const std::optional<SnapshotWriter> snapshot_writer = SnapshotWriter::open(options.pool_file);
+  RACKPOOL_ASSIGN(exit_code, file.get_geometry().is_native != 0
+                                 ? serve_mailboxes(options.pool_file, signals)
+                                 : serve_connections(options, signals));
+  if (exit_code == 0 && snapshot_writer) RACKPOOL_TRY(snapshot_writer->save_snapshot());
+  return exit_code;
 }
 
 }  // namespace

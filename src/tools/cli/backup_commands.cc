@@ -65,13 +65,6 @@ bool is_pool_file(const fs::path& path) {
          prefix.back() == 0 && has_pool_header(path);
 }
 
-// Also true if the witness does not exist yet, since the pool would later write to `path`.
-bool is_progress_witness_path(const fs::path& path) {
-  fs::path resolved_path = resolve_output_path(path);
-  return resolved_path.extension() == ".progress" &&
-         fs::is_regular_file(resolved_path.replace_extension()) && is_pool_file(resolved_path);
-}
-
 // Returns the descriptor that `path` names, as /dev/stdout and /dev/fd/N do. `path` exists.
 std::optional<int> find_named_descriptor(const fs::path& path) {
   if (!fs::is_symlink(path)) return std::nullopt;
@@ -253,10 +246,6 @@ class ExportCommand : public BackupCommand {
       RACKPOOL_TRY(check_earlier_tenant(*earlier_tenant, tenant));
     const bool overwrites_device = is_device && earlier_tenant;
     const bool is_file = replaces_file || (path_ != "-" && !fs::exists(path_));
-    if (is_file && is_progress_witness_path(path_)) {
-      return make_error(ErrorCode::invalid_argument,
-                        path_ + " is the progress witness of a pool file");
-    }
     std::error_code ignored;
     const fs::path spool_directory =
         is_file ? resolve_output_path(path_).parent_path() : fs::temp_directory_path(ignored);

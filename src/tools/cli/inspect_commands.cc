@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "core/base/units.h"
+#include "core/pool/stored_pool.h"
 #include "services/daemon/client.h"
 #include "tools/cli/settings_options.h"
 #include "tools/cli/status_report.h"
@@ -29,6 +30,8 @@ class StatusCommand : public Command {
     } else {
       std::cout << format_pool_summary(status) << '\n' << format_node_table(rack, status.nodes);
     }
+    if (const Status storage = check_pool_storage(rack.directory / "pool"); !storage)
+      std::cerr << "rackpool: warning: " << storage.error().message << '\n';
     return 0;
   }
 
@@ -102,6 +105,7 @@ class CheckCommand : public Command {
 
   Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(inspector, settings_.open_inspector(options));
+    RACKPOOL_TRY(check_pool_storage(options.rack_directory / "pool"));
     RACKPOOL_ASSIGN(report, inspector.check());
     std::cout << "Values: " << report.value_count << ", pages: " << report.page_count
               << ", referenced: " << format_size(report.referenced_bytes)

@@ -1,9 +1,10 @@
-// rackpool up, down, pool, node, leave and credentials.
+// rackpool up, down, pool, node, format, leave and credentials.
 
 #include <iostream>
 
 #include "core/base/units.h"
 #include "core/fabric/tcp/credentials.h"
+#include "core/pool/stored_pool.h"
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"
 #include "tools/cli/settings_options.h"
@@ -133,16 +134,8 @@ class LeaveCommand : public Command {
     const daemon::RackLayout rack{options.rack_directory};
     RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
     RACKPOOL_TRY(rack::stop_node(rack, options.node_id));
-    // The file's last node may have failed to write it, or have been killed during that.
-    RACKPOOL_TRY(rack::synchronise_rack_pool(rack));
-    return 0;
-  }
-};
-
-class SyncCommand : public Command {
- public:
-  Result<int> run_command(const GlobalOptions& options) override {
-    RACKPOOL_TRY(rack::synchronise_rack_pool({options.rack_directory}));
+    // The executor may have failed to write the file, or have been killed during that.
+    RACKPOOL_TRY(end_interrupted_session(rack.directory / "pool"));
     return 0;
   }
 };
@@ -180,8 +173,6 @@ const CommandRegistration<FormatCommand> format_registration("format", CommandGr
                                                              "Create a pool on a blank DAX device");
 const CommandRegistration<LeaveCommand> leave_registration(
     "leave", CommandGroup::rack, "Stop one node without delaying the others");
-const CommandRegistration<SyncCommand> sync_registration(
-    "sync", CommandGroup::rack, "Mark the pool file as stopped cleanly, unless it is in use");
 
 }  // namespace
 }  // namespace rackpool::cli

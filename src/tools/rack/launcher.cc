@@ -13,6 +13,7 @@
 #include "core/base/units.h"
 #include "core/fabric/tcp/credentials.h"
 #include "core/fabric/tcp/endpoint.h"
+#include "core/node/access.h"
 #include "core/pool/attached_nodes.h"
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"
@@ -48,15 +49,24 @@ std::string read_last_log_line(const ProcessLayout& layout) {
   return last_line;
 }
 
-Status wait_until_ready(const Process& process, const ProcessLayout& layout, std::string_view name,
-                        const std::function<bool()>& is_ready) {
+// The executor of a stopped pool first reads its whole index, at 80 MB/s or more.
+Duration get_start_timeout(const RackLayout& rack) {
+  constexpr Duration kTimePerIndexEntry = std::chrono::nanoseconds(200);
+  const Result<PoolOptions> options = load_pool_options(rack.directory / "pool");
+  return kStartTimeout + std::chrono::floor<std::chrono::seconds>(
+                             kTimePerIndexEntry * (options ? options->index_capacity : 0));
+}
+
+Status wait_until_ready(const RackLayout& rack, const Process& process, const ProcessLayout& layout,
+                        std::string_view name, const std::function<bool()>& is_ready) {
   const TimePoint start_time = Clock::now();
-  const TimePoint deadline = start_time + kStartTimeout;
   while (!is_ready()) {
-    if (Clock::now() >= deadline) {
-      return make_error(ErrorCode::unavailable,
-                        concatenate(name, " is not ready after ", format_duration(kStartTimeout),
-                                    ": ", read_last_log_line(layout)));
+    if (const Duration elapsed = Clock::now() - start_time;
+        elapsed >= kStartTimeout && elapsed >= get_start_timeout(rack)) {
+      return make_error(
+          ErrorCode::unavailable,
+          concatenate(name, " is not ready after ", format_duration(get_start_timeout(rack)), ": ",
+                      read_last_log_line(layout)));
     }
     // The interval grows, so that polling does not take a slow core from the process.
     if (process.wait_for_exit(Clock::now() + kPollInterval + (Clock::now() - start_time) / 16)) {
@@ -91,7 +101,7 @@ Status spawn_nodes(const RackLayout& rack, std::span<const NodeId> node_ids,
     const NodeId node_id = node_ids[index];
     daemon::JoinState state{};
     RACKPOOL_TRY(
-        wait_until_ready(processes[index], rack.get_node(node_id), describe_node(node_id),
+        wait_until_ready(rack, processes[index], rack.get_node(node_id), describe_node(node_id),
                          [&] { return (state = query_join_state(rack, node_id)) >= ready_state; }));
     if (state == daemon::JoinState::joined) continue;
     std::cerr << "rackpool: warning: " << describe_node(node_id)
@@ -172,7 +182,7 @@ Status spawn_pool_process(const RackLayout& rack, Settings settings) {
   const ProcessLayout layout = rack.get_pool_process();
   std::ofstream(layout.get_log_file(), std::ios::app) << "starting\n";
   RACKPOOL_ASSIGN(process, Process::spawn_detached(layout, make_pool_arguments(rack, settings)));
-  RACKPOOL_TRY(wait_until_ready(process, layout, "the pool process", [&] {
+  RACKPOOL_TRY(wait_until_ready(rack, process, layout, "the pool process", [&] {
     std::ifstream log(layout.get_log_file());
     std::string address;
     for (std::string line; std::getline(log, line) && !log.eof();) {
@@ -229,7 +239,6 @@ Status start_all_processes(RackChange& change, Settings settings) {
   // An existing pool determines the node count, and is refused here if it is damaged.
   RACKPOOL_ASSIGN(options, provide_pool(change, settings));
   RACKPOOL_TRY(check_pool_matches(settings, options));
-  RACKPOOL_TRY(change.load_kept_pool());
   RACKPOOL_TRY(publish_pool(rack, settings));
   if (needs_pool_process) {
     RACKPOOL_TRY(create_pool_process_files(change, settings));
@@ -263,7 +272,6 @@ Status launch_pool_process(RackChange& change, Settings settings, StartMode mode
     settings.transport = options.is_native ? daemon::Transport::native : daemon::Transport::tcp;
   }
   RACKPOOL_TRY(check_can_serve(rack, settings));
-  RACKPOOL_TRY(change.load_kept_pool());
   RACKPOOL_TRY(publish_pool(rack, settings));
   RACKPOOL_TRY(create_pool_process_files(change, settings));
   if (mode == StartMode::detached) return spawn_pool_process(rack, settings);
@@ -278,8 +286,6 @@ Status launch_node(RackChange& change, const Settings& settings, StartMode mode,
   RACKPOOL_TRY(check_not_running(rack.get_node(node_id), describe_node(node_id)));
   RACKPOOL_TRY(settings.pool_address.empty() ? select_local_pool(rack, settings)
                                              : select_remote_pool(rack, settings, remote_status));
-  if (settings.pool_address.empty() && settings.pool_file.empty())
-    RACKPOOL_TRY(change.load_kept_pool());
   RACKPOOL_TRY(change.create_process_files(rack.get_node(node_id), settings));
   if (mode == StartMode::detached)
     return spawn_nodes(rack, {&node_id, 1}).map([&] { record_id_file(rack, node_id, id_file); });

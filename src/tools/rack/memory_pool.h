@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 
 #include "rackpool/pool.h"
 #include "rackpool/result.h"
@@ -16,25 +15,19 @@ namespace rackpool::rack {
 [[nodiscard]] Status create_memory_pool(const std::filesystem::path& rack_directory,
                                         const PoolOptions& options);
 
+// The same for a copy of the pool file `snapshot_path`, in a rack whose pool in memory is gone.
+[[nodiscard]] Status load_memory_pool(const std::filesystem::path& rack_directory,
+                                      const std::filesystem::path& snapshot_path);
+
 // As `create_pool`. On tmpfs it also checks the available memory, and faults every page in.
 [[nodiscard]] Status create_populated_pool(const std::filesystem::path& path,
                                            const PoolOptions& options);
 
+[[nodiscard]] bool is_on_tmpfs(const std::filesystem::path& path);
+// Whether `path` is a name that create_memory_pool gives a file in /dev/shm.
+[[nodiscard]] bool is_shared_memory_pool(const std::filesystem::path& path);
 // Whether `rack_directory`/pool is a link of create_memory_pool. Its target may be gone.
 [[nodiscard]] bool has_memory_pool_link(const std::filesystem::path& rack_directory);
-
-// Root calls `function` with the effective user and group ids of the owner of `path`; other users
-// keep their ids. A pool's copy and witnesses must belong to the pool's user, also under `sudo`.
-[[nodiscard]] Status run_as_file_owner(const std::filesystem::path& path,
-                                       const std::function<Status()>& function);
-
-// At logout, logind's RemoveIPC deletes a user's files in /dev/shm. These move such a pool to the
-// nodes directory of a locked rack and back, and do nothing for any other pool. After a failure or
-// a crash, `rack_directory`/pool leads to a complete pool. They fail with `conflict` if it is in
-// use.
-[[nodiscard]] Status move_pool_to_disk(const std::filesystem::path& rack_directory);
-[[nodiscard]] Status move_pool_to_memory(const std::filesystem::path& rack_directory);
-[[nodiscard]] bool is_pool_moved_to_disk(const std::filesystem::path& rack_directory);
 
 // Removes all that create_memory_pool made inside `rack_directory`, even if that call crashed, and
 // nothing else. Fences the nodes that still map the pool. Succeeds if there is nothing to remove.

@@ -8,6 +8,7 @@
 #include "core/pool/stored_pool.h"
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"
+#include "tools/rack/kept_pool.h"
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
@@ -206,6 +207,10 @@ Status publish_pool(const RackLayout& rack, const Settings& settings) {
   if (is_remote) RACKPOOL_TRY(reserve_pool_address(rack));
   if (!settings.pool_file.empty()) RACKPOOL_TRY(publish_pool_file(rack, settings.pool_file));
   RACKPOOL_TRY(record_pool_boot(rack));
+  if (const Status status = enable_pool_snapshots(rack); !status) {
+    std::cerr << "rackpool: warning: a reboot will delete the pool: " << status.error().message
+              << '\n';
+  }
   return is_remote ? Status{} : withdraw_pool_address(rack);
 }
 

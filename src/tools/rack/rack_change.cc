@@ -6,6 +6,7 @@
 #include "core/pool/stored_pool.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
+#include "tools/rack/kept_pool.h"
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/rack_files.h"
 #include "tools/rack/teardown.h"
@@ -33,6 +34,7 @@ Result<RackChange> RackChange::begin(const daemon::RackLayout& rack) {
   } while (has_error(lock, ErrorCode::not_found));
   RACKPOOL_TRY(lock);
   RackChange change(rack, std::move(*lock));
+  if (!change.is_new_rack()) RACKPOOL_TRY(load_kept_pool(rack));
   for (const fs::path& path : list_location_entries(rack)) {
     std::error_code error;
     SavedEntry entry{path, fs::read_symlink(path, error)};
@@ -52,18 +54,6 @@ Status RackChange::create_memory_pool(const PoolOptions& options) {
   RACKPOOL_TRY(rack::create_memory_pool(rack_.directory, options));
   has_created_memory_pool_ = true;
   return {};
-}
-
-Status RackChange::load_kept_pool() {
-  if (had_processes_) return {};
-  was_pool_on_disk_ = is_pool_moved_to_disk(rack_.directory);
-  // The saved target of the link is about to be deleted.
-  if (was_pool_on_disk_) {
-    std::erase_if(entries_,
-                  [&](const SavedEntry& entry) { return entry.path == rack_.directory / "pool"; });
-  }
-  const Status status = move_pool_to_memory(rack_.directory);
-  return has_error(status, ErrorCode::conflict) ? Status{} : status;
 }
 
 Status RackChange::create_pool_file(const fs::path& path, const PoolOptions& options) {
@@ -120,7 +110,8 @@ bool RackChange::remove_created_pool() const {
   if (!has_created_pool()) return true;
   const fs::path path = has_created_memory_pool_ ? rack_.directory / "pool" : created_file_;
   const auto remove_file = [&]() -> Status {
-    if (has_created_memory_pool_) return remove_memory_pool(rack_.directory);
+    if (has_created_memory_pool_)
+      return remove_kept_pool(rack_).and_then([&] { return remove_memory_pool(rack_.directory); });
     if (::unlink(path.c_str()) == 0) return {};
     return make_system_error(concatenate("cannot remove pool file ", path));
   };
@@ -144,7 +135,6 @@ void RackChange::roll_back() const {
   } else if (!had_marker_) {
     ::rename(rack_.get_marker_file().c_str(), rack_.get_stopped_marker_file().c_str());
   }
-  if (was_pool_on_disk_) save_kept_pool(rack_);
 }
 
 }  // namespace rackpool::rack

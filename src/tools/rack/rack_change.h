@@ -14,7 +14,8 @@ namespace rackpool::rack {
 // publishes; `roll_back` covers the failures that no validation can predict.
 class RackChange {
  public:
-  // Creates the rack directory if necessary, locks it, and creates its nodes directory.
+  // Creates the rack directory if necessary, locks it, and creates its nodes directory. A pool in
+  // memory that is gone is loaded from its snapshot.
   [[nodiscard]] static Result<RackChange> begin(const daemon::RackLayout& rack);
 
   [[nodiscard]] const daemon::RackLayout& get_rack() const { return rack_; }
@@ -27,8 +28,6 @@ class RackChange {
   }
 
   [[nodiscard]] Status create_memory_pool(const PoolOptions& options);
-  // Moves a pool that `down --keep-pool` has put on the disk back to memory, unless it is in use.
-  [[nodiscard]] Status load_kept_pool();
   // `path` is missing.
   [[nodiscard]] Status create_pool_file(const std::filesystem::path& path,
                                         const PoolOptions& options);
@@ -66,7 +65,6 @@ class RackChange {
   bool was_stopped_;
   bool had_processes_;
   bool has_created_memory_pool_ = false;
-  bool was_pool_on_disk_ = false;
   std::filesystem::path created_file_;
   std::vector<SavedEntry> entries_;
   std::vector<SavedProcess> processes_;

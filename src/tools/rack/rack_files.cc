@@ -1,10 +1,8 @@
 #include "tools/rack/rack_files.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include <algorithm>
 #include <charconv>
@@ -64,11 +62,6 @@ Status publish_entry(const RackLayout& rack, const char* name) {
 void withdraw_entry(const RackLayout& rack, const char* name) {
   if (is_published(rack, name)) ::unlink((rack.directory / name).c_str());
   ::unlink((rack.get_nodes_directory() / name).c_str());
-}
-
-bool is_in_memory(const fs::path& path) {
-  struct statfs file_system = {};
-  return ::statfs(path.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
 }
 
 // Returns an empty string if /proc is not mounted.
@@ -266,7 +259,7 @@ Status publish_pool_file(const RackLayout& rack, const fs::path& pool_file) {
   if (is_linked && has_memory_pool_link(rack.directory)) return {};
   record_file_identity(rack, pool_file);
   // A device is on a tmpfs, but outlives it.
-  const bool is_durable = !is_in_memory(pool_file) || fs::is_character_file(pool_file);
+  const bool is_durable = !is_on_tmpfs(pool_file) || fs::is_character_file(pool_file);
   if (is_linked && is_same_file(record, pool_file) && is_durable == fs::exists(durability_file))
     return {};
   const AttachedNodes previous_nodes(link);
@@ -303,11 +296,11 @@ bool is_pool_file_published(const RackLayout& rack) { return is_published(rack, 
 // The directory of a durable file can be on a tmpfs while its file system is not mounted.
 bool is_pool_file_volatile(const RackLayout& rack) {
   return !fs::exists(rack.get_nodes_directory() / kDurabilityName) &&
-         is_in_memory(get_published_pool_file(rack).parent_path());
+         is_on_tmpfs(get_published_pool_file(rack).parent_path());
 }
 
 Status record_pool_boot(const RackLayout& rack) {
-  if (::geteuid() == 0 || !is_in_memory(rack.directory / kPoolName)) return {};
+  if (::geteuid() == 0 || !is_on_tmpfs(rack.directory / kPoolName)) return {};
   return update_file(rack.get_nodes_directory() / kBootName, read_boot_id());
 }
 

@@ -15,6 +15,7 @@
 #include "services/daemon/client.h"
 #include "services/mount/containerd_containers.h"
 #include "services/mount/fuse/keeper.h"
+#include "tools/rack/kept_pool.h"
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/node_pins.h"
 #include "tools/rack/process.h"
@@ -103,20 +104,7 @@ void release_unmounted_pins(const daemon::RackLayout& rack, NodeId node_id) {
             << " stay pinned: " << status.error().describe() << '\n';
 }
 
-// Each user id has its own volatile witnesses, which also record write errors. A node that maps the
-// pool file must own it, whereas a pool process may serve another user's file.
-Status run_as_pool_writer(const daemon::RackLayout& rack, const std::function<Status()>& function) {
-  const std::filesystem::path path = has_pool_process(rack)
-                                         ? rack.get_pool_process().get_settings_file()
-                                         : rack.directory / "pool";
-  return ::access(path.c_str(), F_OK) == 0 ? run_as_file_owner(path, function) : function();
-}
-
 }  // namespace
-
-Status synchronise_rack_pool(const daemon::RackLayout& rack) {
-  return run_as_pool_writer(rack, [&] { return synchronise_unused_pool(rack.directory / "pool"); });
-}
 
 Status kill_processes(std::span<const ProcessLayout> layouts) {
   RACKPOOL_ASSIGN(processes, signal_processes(layouts, SIGKILL));
@@ -165,10 +153,8 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   RACKPOOL_ASSIGN(processes, find_processes(layouts));
   // The last writer synchronises the file at its exit. SIGKILL does not interrupt that, so with
   // many dirty pages it would exceed kSignalTimeout.
-  std::ignore = run_as_pool_writer(rack, [&] {
-    write_back_pool(rack.directory / "pool");
-    return Status{};
-  });
+  write_back_pool(rack.directory / "pool");
+  Status removal = options.keeps_pool ? Status{} : remove_kept_pool(rack);
   // Nodes need the pool process in order to leave.
   RACKPOOL_TRY(resume_processes(std::span(layouts).last(1)));
   RACKPOOL_TRY(terminate_processes(nodes));
@@ -180,7 +166,6 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   // After the nodes, so that containerd can start no replacement.
   mount::kill_containerd_containers(select_all_containers(rack));
   // A read-only file system fails the removal of each mount point, but not its unmount.
-  Status removal;
   for (const ProcessLayout& node : nodes) {
     mount::kill_containers(node.get_containers_directory());
     if (Status status = mount::remove_mount(node.get_mount_directory()); removal)
@@ -194,17 +179,11 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   for (const NodeId node_id : pinning_ids) release_unmounted_pins(rack, node_id);
   RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
   if (!options.keeps_pool) RACKPOOL_TRY(remove_memory_pool(rack.directory));
-  Status synchronisation = synchronise_rack_pool(rack);
+  Status persistence = end_interrupted_session(rack.directory / "pool");
   RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy, options.keeps_pool));
+  if (persistence && options.keeps_pool) persistence = save_kept_pool(rack);
   wait_until_all(processes, options.reap_timeout, std::not_fn(&Process::has_pid));
-  return synchronisation;
-}
-
-void save_kept_pool(const daemon::RackLayout& rack) {
-  if (const Status status = move_pool_to_disk(rack.directory); !status) {
-    std::cerr << "rackpool: warning: the pool stays in /dev/shm, where systemd may delete it at "
-              << "logout: " << status.error().message << '\n';
-  }
+  return persistence;
 }
 
 Result<bool> stop_rack(const daemon::RackLayout& rack, const StopOptions& options) {
@@ -219,7 +198,6 @@ Result<bool> stop_rack(const daemon::RackLayout& rack, const StopOptions& option
   }
   if (!options.kills_containerd_containers) RACKPOOL_TRY(check_no_containerd_containers(rack));
   RACKPOOL_TRY(stop_locked_rack(rack, *lock, options));
-  if (options.keeps_pool) save_kept_pool(rack);
   return true;
 }
 

@@ -20,9 +20,6 @@ namespace rackpool::rack {
 // Terminates the node. Stops its unit and masks its FUSE mount even if the node was dead.
 [[nodiscard]] Status stop_node(const daemon::RackLayout& rack, NodeId node_id);
 
-// Calls `synchronise_unused_pool` for the pool file of `rack`, with the user id of its writers.
-[[nodiscard]] Status synchronise_rack_pool(const daemon::RackLayout& rack);
-
 struct StopOptions {
   SnapshotPolicy snapshot_policy = SnapshotPolicy::keep;
   // How long to wait for the init process to reap the zombies. Some do so only every few seconds.
@@ -42,8 +39,5 @@ struct StopOptions {
 [[nodiscard]] Status stop_locked_rack(const daemon::RackLayout& rack,
                                       const FileDescriptor& rack_lock,
                                       const StopOptions& options = {});
-
-// Calls `move_pool_to_disk` for a locked and stopped rack, and prints a warning if that fails.
-void save_kept_pool(const daemon::RackLayout& rack);
 
 }  // namespace rackpool::rack

@@ -187,6 +187,8 @@ class SystemHost final : public Host {
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     RACKPOOL_ASSIGN(locked_file, reopen_file());
     RACKPOOL_TRY(locked_file.lock_as_writer());
+    // A standby's older description also sees the write errors of a predecessor that was killed.
+    std::ignore = file_.check_write_errors();
     if (!locked_file.try_lock_incarnation(kServerLock))
       return make_system_error(concatenate("cannot lock pool file ", path_));
     RACKPOOL_ASSIGN(pool_mapping, PoolMapping::create(file_, PoolMapping::Access::read_write));

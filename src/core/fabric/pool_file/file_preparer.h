@@ -7,8 +7,8 @@ namespace rackpool {
 
 class PoolFile;
 
-// It runs after the writer was admitted and the file was marked as in use, while all other new
-// writers wait. If it fails or is interrupted, the next writer runs it again. May be null.
+// It runs at the beginning of a WriteSession, once the file is marked as in use. If it fails or is
+// interrupted, the next session runs it again. May be null.
 using FilePreparer = Status (*)(const PoolFile&);
 
 }  // namespace rackpool

@@ -18,8 +18,6 @@ inline constexpr Incarnation kFencerLock{2};
 inline constexpr Incarnation kServingLock{3};
 inline constexpr Incarnation kRequesterLock{4};
 
-inline constexpr int kNoProtectionKey = -1;
-
 // An open file description of a pool file. Its locks conflict with those of every other one.
 class LockableFile {
  public:
@@ -35,7 +33,6 @@ class LockableFile {
   [[nodiscard]] Status lock_as_requester() const;
   // Returns false if another description holds the lock of that interval of time.
   [[nodiscard]] bool try_lock_launch_interval(std::int64_t interval_index) const;
-  [[nodiscard]] Status lock_as_mapped_node() const { return lock_as_writer(); }
   // Keeps every node and pool process out, on any back end. Fails with `conflict` if one exists.
   [[nodiscard]] Status lock_exclusively() const;
   // Admits an executor as the file's only writer.

@@ -1,7 +1,9 @@
 #include "core/fabric/pool_file/pool_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <xxhash.h>
 
 #include <cstring>
@@ -10,7 +12,9 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
+#include "core/fabric/pool_file/file_contents.h"
 #include "core/fabric/pool_file/formatting_claim.h"
+#include "core/fabric/pool_file/generation_record.h"
 
 namespace rackpool {
 namespace {
@@ -74,15 +78,11 @@ Status write_words(const Storage& storage, std::uint64_t begin, std::uint64_t si
   return {};
 }
 
-Status size_file(int descriptor, std::uint64_t file_bytes, bool is_sparse) {
-  const auto size = static_cast<off_t>(file_bytes);
-  if (ftruncate(descriptor, size) != 0)
+Status size_file(const std::filesystem::path& path, int descriptor, std::uint64_t file_bytes,
+                 bool is_sparse) {
+  if (ftruncate(descriptor, static_cast<off_t>(file_bytes)) != 0)
     return make_system_error(concatenate("cannot size the pool file to ", file_bytes, " bytes"));
-  if (is_sparse) return {};
-  while ((errno = posix_fallocate(descriptor, 0, size)) == EINTR) {
-  }
-  if (errno == 0) return {};
-  return make_system_error(concatenate("cannot allocate the pool's ", file_bytes, " bytes"));
+  return is_sparse ? Status{} : allocate_file(path, descriptor, file_bytes);
 }
 
 // Zeroes all before the segments, if the device is large enough and does not start with data.
@@ -127,6 +127,23 @@ Status write_headers(const Storage& storage, PoolHeader header) {
   return {};
 }
 
+Status write_superblocks(const Storage& storage, const Geometry& geometry, Superblock superblock) {
+  superblock.pool_id = geometry.pool_id;
+  superblock = superblock.with_checksum();
+  for (const std::uint64_t position : {PoolFileLayout(geometry).trailer, std::uint64_t{0}}) {
+    if (!storage.write_bytes(position + kSuperblockOffset,
+                             std::as_bytes(std::span(&superblock, 1))))
+      return make_system_error("cannot write the pool's superblock");
+  }
+  return {};
+}
+
+// For a pool that may be copied before any session, or that no session changes the superblock of.
+Superblock make_instance_superblock() {
+  return {.instance_id = get_system_runtime().get_random() | 1,
+          .token_bound = read_token_floor(geteuid())};
+}
+
 Status write_fills(const Storage& storage, const Geometry& geometry,
                    std::span<const WordFill> fills) {
   for (const WordFill& fill : fills) {
@@ -134,24 +151,17 @@ Status write_fills(const Storage& storage, const Geometry& geometry,
         write_words(storage, PoolFileLayout(geometry).get_position(fill.offset), fill.bytes,
                     [&](std::uint64_t position) { return fill.get_word(fill.offset + position); }));
   }
-  return {};
+  return write_words(storage,
+                     PoolFileLayout(geometry).get_position(get_port_canary_offset(geometry)),
+                     kWordBytes, [](std::uint64_t) { return kPortCanary; });
 }
 
 // The header is last, so that no other process opens a pool that is half formatted.
 Status format_storage(const Storage& storage, const Geometry& geometry,
-                      std::span<const WordFill> fills) {
+                      std::span<const WordFill> fills, const Superblock& superblock) {
   RACKPOOL_TRY(write_fills(storage, geometry, fills));
+  RACKPOOL_TRY(write_superblocks(storage, geometry, superblock));
   return write_headers(storage, {.geometry = geometry});
-}
-
-// Gives a file of O_TMPFILE its name, after its contents are durable.
-Status link_file(int descriptor, const std::filesystem::path& path) {
-  if (fdatasync(descriptor) == 0 &&
-      linkat(AT_FDCWD, ("/proc/thread-self/fd/" + std::to_string(descriptor)).c_str(), AT_FDCWD,
-             path.c_str(), AT_SYMLINK_FOLLOW) == 0) {
-    return {};
-  }
-  return make_system_error(concatenate("cannot create pool file ", path));
 }
 
 // Returns a new name beside `path`, and deletes the files that interrupted creations of `path` have
@@ -182,8 +192,7 @@ Status link_named_file(int descriptor, const std::filesystem::path& temporary_pa
 }
 
 // Returns the cause for refusing the file, or an empty string.
-std::string find_header_problem(const Storage& storage, std::uint64_t format_version,
-                                PoolHeader& header) {
+std::string find_header_problem(const Storage& storage, PoolHeader& header) {
   const std::uint64_t file_bytes = storage.size;
   header.magic = 0;
   const bool is_header_whole = storage.read_header(0, header);
@@ -196,9 +205,9 @@ std::string find_header_problem(const Storage& storage, std::uint64_t format_ver
   }
   if (header.magic != PoolHeader::kMagic) return "is not a RackPool pool (wrong magic number)";
   if (!is_header_whole) return "is truncated inside its header";
-  if (header.format_version != format_version) {
+  if (header.format_version != kPoolFormatVersion) {
     return concatenate("has format version ", header.format_version,
-                       ", but this build reads version ", format_version);
+                       ", but this build reads version ", kPoolFormatVersion);
   }
   if (header.checksum != compute_checksum(header) || !validate_geometry(header.geometry)) {
     return "has a damaged header (wrong checksum or geometry)";
@@ -238,6 +247,15 @@ tl::unexpected<Error> make_restorable_error(const std::filesystem::path& path,
       path, concatenate(problem, "; 'rackpool restore' accepts its contents as a new pool"));
 }
 
+Status link_file(int descriptor, const std::filesystem::path& path) {
+  if (fdatasync(descriptor) == 0 &&
+      linkat(AT_FDCWD, ("/proc/thread-self/fd/" + std::to_string(descriptor)).c_str(), AT_FDCWD,
+             path.c_str(), AT_SYMLINK_FOLLOW) == 0) {
+    return {};
+  }
+  return make_system_error(concatenate("cannot create pool file ", path));
+}
+
 Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
                         std::span<const WordFill> fills, bool is_sparse) {
   RACKPOOL_TRY(validate_geometry(geometry));
@@ -246,7 +264,9 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
     RACKPOOL_ASSIGN(storage, Storage::open(path, device.get()));
     RACKPOOL_ASSIGN(claim, FormattingClaim::open(path, get_checked(storage.device), device.get()));
     RACKPOOL_TRY(clear_device(path, storage, geometry, claim));
-    return format_storage(storage, geometry, fills).map([&] { claim.release(); });
+    return format_storage(storage, geometry, fills, make_instance_superblock()).map([&] {
+      claim.release();
+    });
   }
   // A killed process leaves nothing of an unnamed file. Some file systems, such as NFS, have none.
   auto file = ProcessLocalDescriptor::open(path.parent_path() / ".", O_RDWR | O_TMPFILE);
@@ -255,8 +275,8 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
   if (is_named) file = ProcessLocalDescriptor::open(temporary_path, O_RDWR | O_CREAT | O_EXCL);
   if (!file) return make_system_error(concatenate("cannot create pool file ", path));
   Status status =
-      size_file(file.get(), PoolFileLayout(geometry).file_bytes, is_sparse).and_then([&] {
-        return format_storage({file.get()}, geometry, fills);
+      size_file(path, file.get(), PoolFileLayout(geometry).file_bytes, is_sparse).and_then([&] {
+        return format_storage({file.get()}, geometry, fills, {.is_sparse = is_sparse ? 1U : 0U});
       });
   if (status) {
     status =
@@ -282,13 +302,15 @@ Status overwrite_pool_file(const std::filesystem::path& path, int descriptor,
       zero_range(kHeaderPageBytes, layout.get_position(geometry.get_segment_offset(SegmentId{0}))));
   RACKPOOL_TRY(zero_range(layout.trailer, layout.trailer + kHeaderPageBytes));
   RACKPOOL_TRY(write_fills(storage, geometry, fills));
+  Superblock superblock = make_instance_superblock();
+  if (needs_restore) superblock.state = PoolFileState::restoring;
+  RACKPOOL_TRY(write_superblocks(storage, geometry, superblock));
   PoolHeader header{.geometry = geometry};
   header.checksum = compute_checksum(header);
   const Bytes bytes = std::as_bytes(std::span(&header, 1));
   constexpr std::size_t kPrefixBytes = offsetof(PoolHeader, geometry);
   const auto synchronise = [&] { return storage.device || fdatasync(descriptor) == 0; };
-  if ((!needs_restore || storage.write_bytes(kBootIdOffset, to_bytes("restoring"))) &&
-      storage.write_bytes(layout.trailer, bytes) &&
+  if (storage.write_bytes(layout.trailer, bytes) &&
       storage.write_bytes(kPrefixBytes, bytes.subspan(kPrefixBytes)) && synchronise() &&
       storage.write_bytes(0, bytes.first(kPrefixBytes)) && synchronise()) {
     return {};
@@ -304,18 +326,11 @@ bool PoolFile::has_magic_number(const std::filesystem::path& path) {
   return read_unchecked_header(path).magic == PoolHeader::kMagic;
 }
 
-std::uint64_t PoolFile::read_format_version(const std::filesystem::path& path) {
-  if (std::error_code error; !is_regular_file(path, error)) return 0;
-  const PoolHeader header = read_unchecked_header(path);
-  return header.magic == PoolHeader::kMagic ? header.format_version : 0;
-}
-
-Result<PoolFile> PoolFile::open_unverified(const std::filesystem::path& path,
-                                           std::uint64_t format_version) {
+Result<PoolFile> PoolFile::open_unverified(const std::filesystem::path& path) {
   auto descriptor = ProcessLocalDescriptor::open(path, O_RDWR);
   RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
   PoolHeader header;
-  const std::string problem = find_header_problem(storage, format_version, header);
+  const std::string problem = find_header_problem(storage, header);
   if (!problem.empty()) return make_pool_file_error(path, problem);
   return PoolFile(path, std::move(descriptor), storage.device, header.geometry);
 }
@@ -328,7 +343,7 @@ Result<PoolFile> PoolFile::open(const std::filesystem::path& path) {
 
 Status PoolFile::verify_trailer() const {
   const Storage storage{.descriptor = get_descriptor(), .device = device_};
-  // The copy is the newer of the two if `write_header` was interrupted.
+  // The copy is the newer of the two if `set_pool_id` was interrupted.
   PoolHeader trailer;
   if (!storage.read_header(PoolFileLayout(geometry_).trailer, trailer) ||
       trailer.checksum != compute_checksum(trailer) ||
@@ -341,7 +356,9 @@ Status PoolFile::verify_trailer() const {
 }
 
 Status PoolFile::read_bytes(std::uint64_t position, MutableBytes output) const {
-  return transfer_bytes(::pread, *this, position, output);
+  if (!device_) return transfer_bytes(::pread, *this, position, output);
+  if (device_->read_bytes(position, output)) return {};
+  return make_system_error(concatenate("cannot map ", path_));
 }
 
 Status PoolFile::write_bytes(std::uint64_t position, Bytes bytes) const {
@@ -372,25 +389,28 @@ bool PoolFile::is_replaced() const {
          (opened.st_dev != current.st_dev || opened.st_ino != current.st_ino);
 }
 
-Status PoolFile::write_header(const PoolHeader& header) const {
-  RACKPOOL_TRY(synchronise());
-  RACKPOOL_TRY(write_headers({get_descriptor()}, header));
-  return synchronise();
+bool PoolFile::is_in_memory() const {
+  struct statfs file_system = {};
+  return !device_ && fstatfs(get_descriptor(), &file_system) == 0 &&
+         file_system.f_type == TMPFS_MAGIC;
+}
+
+// /proc/self has no descriptors after the main thread's exit.
+std::filesystem::path PoolFile::get_real_path() const {
+  constexpr std::string_view kDeletedSuffix = " (deleted)";
+  std::error_code error;
+  std::string path = read_symlink(
+      std::filesystem::path(concatenate("/proc/thread-self/fd/", get_descriptor())), error);
+  if (path.ends_with(kDeletedSuffix) && !std::filesystem::exists(path, error))
+    path.resize(path.size() - kDeletedSuffix.size());
+  return path;
 }
 
 Status PoolFile::set_pool_id(std::uint64_t pool_id) {
   geometry_.pool_id = pool_id;
-  return write_header({.geometry = geometry_});
-}
-
-Status PoolFile::lock_for_mapped_node(FilePreparer prepare_file) const {
-  RACKPOOL_TRY(lock_as_mapped_node());
-  return mark_in_use(prepare_file);
-}
-
-Status PoolFile::lock_for_pool_process(FilePreparer prepare_file) const {
-  RACKPOOL_TRY(lock_as_writer());
-  return mark_in_use(prepare_file);
+  RACKPOOL_TRY(synchronise());
+  RACKPOOL_TRY(write_headers({get_descriptor()}, {.geometry = geometry_}));
+  return synchronise();
 }
 
 }  // namespace rackpool

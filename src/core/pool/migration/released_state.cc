@@ -8,6 +8,8 @@
 #include <fstream>
 
 #include "core/base/hash.h"
+#include "core/fabric/pool_file/generation_record.h"
+#include "core/fabric/pool_file/record_directory.h"
 
 namespace rackpool::migration {
 namespace {
@@ -173,6 +175,11 @@ Result<ReleasedState> verify_released_state(const ReleasedPool& pool) {
   }
   // The memory of a device depends on no host.
   if (storage.is_device()) return ReleasedState::current;
+  if (std::error_code error;
+      has_generation_record(get_record_user(storage.get_descriptor()),
+                            fs::canonical(storage.get_path(), error), layout.header.pool_id)) {
+    return make_restore_error(storage, "is stale: it is a copy from before the pool's migration");
+  }
   RACKPOOL_ASSIGN(progress, verify_progress(pool));
   RACKPOOL_ASSIGN(state, verify_use_mark(pool, progress));
   RACKPOOL_TRY(verify_lineage(pool));

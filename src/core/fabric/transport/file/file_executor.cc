@@ -95,7 +95,8 @@ Status run_file_executor(const std::filesystem::path& path, FilePreparer prepare
   do {
     RACKPOOL_TRY(executor.serve_until_unused(on_serving));
   } while (is_pool_in_use(file));
-  return is_deleted(file) ? Status{} : session->end();
+  // A pool in memory that logind has deleted can still be saved as a snapshot.
+  return is_deleted(file) && !file.is_in_memory() ? Status{} : session->end();
 }
 
 }  // namespace rackpool

@@ -60,7 +60,8 @@ void RedoLog::discard_round() {
 }
 
 void RedoLog::recover_round() {
-  if (!RACKPOOL_MUTANT(trust_cached_log_header)) model_.invalidate_range(checkpoint_line_, 2 * kLineBytes);
+  if (!RACKPOOL_MUTANT(trust_cached_log_header))
+    model_.invalidate_range(checkpoint_line_, 2 * kLineBytes);
   const std::uint64_t checkpoint = native::load_cached_word(checkpoint_line_);
   round_ = checkpoint >> kIndexBits;
   const std::optional<Header> header = load_cached_message<Header>(header_line_);
@@ -84,7 +85,7 @@ void RedoLog::recover_round() {
   model_.fence_stores();
 }
 
-// A stopped file can have an incomplete round: `mark_synchronised_if_unused` also marks the file of
+// A stopped file can have an incomplete round: `rackpool down` also ends the session of
 // a killed pool process. Its nodes may still be attached, so the order is that of a round.
 Status RedoLog::flush_to_file(const PoolFile& file) {
   if (file.get_geometry().is_native == 0) return {};
@@ -121,9 +122,7 @@ Status RedoLog::flush_to_file(const PoolFile& file) {
     RACKPOOL_TRY(file.write_words(PoolOffset{write.offset}, {&write.value, 1}));
   }
   for (const Response& response : responses) {
-    RACKPOOL_TRY(
-        write_object(get_position(layout, response),
-                     encode_message(response)));
+    RACKPOOL_TRY(write_object(get_position(layout, response), encode_message(response)));
   }
   return write_object(layout.log_header, MessageLine{});
 }

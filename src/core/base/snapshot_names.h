@@ -1,0 +1,13 @@
+// The names of a snapshot of a pool in memory; see core/fabric/pool_file/pool_snapshot.h.
+#pragma once
+
+namespace rackpool {
+
+// Follows the pool file's path, and gives the link to its snapshot directory.
+inline constexpr const char* kSnapshotLinkSuffix = ".snapshot";
+// In the snapshot directory. A process that writes there holds the directory's `flock`, and gives
+// up if its partial file is removed.
+inline constexpr const char* kSnapshotName = "pool";
+inline constexpr const char* kPartialSnapshotName = "pool.partial";
+
+}  // namespace rackpool

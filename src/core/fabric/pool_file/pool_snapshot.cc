@@ -1,0 +1,141 @@
+#include "core/fabric/pool_file/pool_snapshot.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <vector>
+
+#include "core/base/errors.h"
+#include "core/base/snapshot_names.h"
+#include "core/fabric/pool_file/file_contents.h"
+
+namespace rackpool {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_deleted(int descriptor) {
+  struct stat status = {};
+  return fstat(descriptor, &status) == 0 && status.st_nlink == 0;
+}
+
+// Every user can create a link in /dev/shm, and root must not write wherever a user's link points.
+std::optional<SnapshotDirectory> open_snapshot_directory(const PoolFile& file) {
+  if (!file.is_in_memory()) return std::nullopt;
+  const fs::path link = file.get_real_path() += kSnapshotLinkSuffix;
+  struct stat file_status = {};
+  struct stat status = {};
+  if (fstat(file.get_descriptor(), &file_status) != 0 || lstat(link.c_str(), &status) != 0 ||
+      (status.st_uid != file_status.st_uid && status.st_uid != 0)) {
+    return std::nullopt;
+  }
+  std::error_code error;
+  const fs::path path = fs::read_symlink(link, error);
+  auto descriptor = ProcessLocalDescriptor::open(path, O_RDONLY | O_DIRECTORY);
+  if (!descriptor || fstat(descriptor.get(), &status) != 0 ||
+      (file_status.st_uid != 0 && status.st_uid != file_status.st_uid)) {
+    return std::nullopt;
+  }
+  return SnapshotDirectory{path, std::move(descriptor), file_status.st_uid};
+}
+
+// Skips the parts that are zero. Returns false as soon as `should_continue` does.
+Result<bool> copy_contents(const PoolFile& file, const fs::path& path, int descriptor,
+                           const std::function<bool()>& should_continue) {
+  constexpr std::uint64_t kPartBytes = 1 << 20;
+  const auto make_write_error = [&] {
+    return make_system_error(concatenate("cannot write ", path));
+  };
+  const std::uint64_t file_bytes = PoolFileLayout(file.get_geometry()).file_bytes;
+  if (ftruncate(descriptor, static_cast<off_t>(file_bytes)) != 0) return make_write_error();
+  const std::vector<std::byte> zeros(kPartBytes);
+  std::vector<std::byte> bytes;
+  for (std::uint64_t position = 0; position < file_bytes; position += kPartBytes) {
+    if (!should_continue()) return false;
+    bytes.resize(std::min(kPartBytes, file_bytes - position));
+    RACKPOOL_TRY(file.read_bytes(position, bytes));
+    if (std::memcmp(bytes.data(), zeros.data(), bytes.size()) == 0) continue;
+    for (std::size_t offset = 0; offset < bytes.size();) {
+      const ssize_t size =
+          TEMP_FAILURE_RETRY(pwrite(descriptor, &bytes[offset], bytes.size() - offset,
+                                    static_cast<off_t>(position + offset)));
+      if (size <= 0) return make_write_error();
+      offset += size;
+    }
+  }
+  if (fsync(descriptor) != 0) return make_write_error();
+  return should_continue();
+}
+
+Status write_snapshot(const PoolFile& file, const Superblock& superblock,
+                      const SnapshotDirectory& directory) {
+  const int parent = directory.descriptor.get();
+  const fs::path path = directory.path / kSnapshotName;
+  const auto is_current = [&] { return read_superblock(file) == superblock; };
+  const auto copy = ProcessLocalDescriptor::create([&] {
+    return openat(parent, kPartialSnapshotName, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  });
+  if (!copy || (geteuid() != directory.user_id && fchown(copy.get(), directory.user_id, -1) != 0))
+    return make_system_error(concatenate("cannot create ", path));
+  const auto should_continue = [&] { return is_current() && !is_deleted(copy.get()); };
+  RACKPOOL_ASSIGN(is_complete, copy_contents(file, path, copy.get(), should_continue));
+  if (!is_complete) return {};
+  if (renameat(parent, kPartialSnapshotName, parent, kSnapshotName) != 0)
+    return make_system_error(concatenate("cannot create ", path));
+  if (!is_current()) unlinkat(parent, kSnapshotName, 0);
+  if (fsync(parent) == 0) return {};
+  return make_system_error(concatenate("cannot synchronise ", directory.path));
+}
+
+}  // namespace
+
+std::optional<SnapshotWriter> SnapshotWriter::open(const fs::path& path) {
+  Result<PoolFile> file = PoolFile::open_unverified(path);
+  if (!file) return std::nullopt;
+  std::optional<SnapshotDirectory> directory = open_snapshot_directory(*file);
+  if (!directory) return std::nullopt;
+  return SnapshotWriter(std::move(*file), std::move(*directory));
+}
+
+Status SnapshotWriter::save_snapshot() const {
+  // A description of its own, whose lock ends with this call.
+  const auto lock = ProcessLocalDescriptor::create(
+      [this] { return openat(directory_.descriptor.get(), ".", O_RDONLY | O_CLOEXEC); });
+  if (lock && TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0)
+    return make_system_error(concatenate("cannot lock ", directory_.path));
+  // Only logind's deletion of a user's file does not give the pool up.
+  if (is_deleted(directory_.descriptor.get()) ||
+      (directory_.user_id == 0 && is_deleted(file_.get_descriptor()))) {
+    return {};
+  }
+  if (!lock) return make_system_error(concatenate("cannot open ", directory_.path));
+  RACKPOOL_ASSIGN(superblock, read_superblock(file_));
+  if (superblock.state != PoolFileState::clean && superblock.state != PoolFileState::created)
+    return {};
+  const Result<PoolFile> existing = PoolFile::open_unverified(directory_.path / kSnapshotName);
+  if (existing && read_superblock(*existing) == superblock) return {};
+  unlinkat(lock.get(), kPartialSnapshotName, 0);
+  Status status = write_snapshot(file_, superblock, directory_);
+  unlinkat(lock.get(), kPartialSnapshotName, 0);
+  return status;
+}
+
+// If this fails, the GenerationRecord makes the snapshot stale.
+void remove_pool_snapshot(const PoolFile& file) {
+  const std::optional<SnapshotDirectory> directory = open_snapshot_directory(file);
+  if (directory && unlinkat(directory->descriptor.get(), kSnapshotName, 0) == 0)
+    fsync(directory->descriptor.get());
+}
+
+Status copy_pool_file(const PoolFile& snapshot, const fs::path& path) {
+  const auto copy = ProcessLocalDescriptor::open(path.parent_path(), O_RDWR | O_TMPFILE);
+  if (!copy) return make_system_error(concatenate("cannot create pool file ", path));
+  RACKPOOL_TRY(allocate_file(path, copy.get(), PoolFileLayout(snapshot.get_geometry()).file_bytes));
+  RACKPOOL_TRY(copy_contents(snapshot, path, copy.get(), [] { return true; }));
+  return link_file(copy.get(), path);
+}
+
+}  // namespace rackpool

@@ -1,0 +1,135 @@
+#include "tools/rack/kept_pool.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
+#include "core/base/snapshot_names.h"
+#include "core/pool/attached_nodes.h"
+#include "core/pool/stored_pool.h"
+#include "rackpool/pool.h"
+#include "services/support/file_replacement.h"
+#include "services/support/files.h"
+#include "tools/rack/memory_pool.h"
+
+namespace rackpool::rack {
+namespace {
+
+namespace fs = std::filesystem;
+using daemon::RackLayout;
+
+fs::path get_snapshot_directory(const RackLayout& rack) {
+  return rack.get_nodes_directory() / "pool.snapshot";
+}
+
+// Waits for an executor that is saving a snapshot. The result is empty if there is no directory.
+FileDescriptor lock_snapshot_directory(const RackLayout& rack) {
+  FileDescriptor directory(
+      ::open(get_snapshot_directory(rack).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory) TEMP_FAILURE_RETRY(::flock(directory.get(), LOCK_EX));
+  return directory;
+}
+
+// Release 0.2.0 moved a stopped pool to this file, and made the link `pool` name it.
+constexpr const char* kMovedPoolPath = "nodes/pool.kept";
+
+// Makes that file the snapshot. During a move, the link nodes/pool.moving named the file in
+// /dev/shm.
+Status migrate_moved_pool(const RackLayout& rack) {
+  const fs::path link = rack.directory / "pool";
+  const fs::path moved_file = rack.directory / kMovedPoolPath;
+  const fs::path move_record = rack.get_nodes_directory() / "pool.moving";
+  std::error_code error;
+  const fs::path target = fs::read_symlink(link, error);
+  if (const fs::path memory_file = fs::read_symlink(move_record, error);
+      is_shared_memory_pool(memory_file) && !target.empty() && memory_file != target) {
+    ::unlink(memory_file.c_str());
+  }
+  ::unlink(move_record.c_str());
+  const bool is_moved = target == kMovedPoolPath;
+  if (is_moved && fs::exists(moved_file)) {
+    RACKPOOL_TRY(daemon::create_private_directory(get_snapshot_directory(rack)));
+    if (::rename(moved_file.c_str(), (get_snapshot_directory(rack) / kSnapshotName).c_str()) != 0)
+      return make_system_error(concatenate("cannot rename ", moved_file));
+    RACKPOOL_TRY(sync_file(get_snapshot_directory(rack)));
+    RACKPOOL_TRY(sync_file(rack.get_nodes_directory()));
+  }
+  if (is_moved) ::unlink(link.c_str());
+  ::unlink(moved_file.c_str());
+  ::unlink((moved_file.native() + ".progress").c_str());
+  return {};
+}
+
+}  // namespace
+
+Status enable_pool_snapshots(const RackLayout& rack) {
+  std::error_code error;
+  const fs::path pool_file = fs::canonical(rack.directory / "pool", error);
+  struct stat status = {};
+  if (!has_memory_pool_link(rack.directory) || ::stat(pool_file.c_str(), &status) != 0 ||
+      is_on_tmpfs(rack.get_nodes_directory())) {
+    return {};
+  }
+  const fs::path directory = get_snapshot_directory(rack);
+  RACKPOOL_ASSIGN(is_new, daemon::create_private_directory(directory));
+  const fs::path link = pool_file.native() + kSnapshotLinkSuffix;
+  if (fs::read_symlink(link, error) != directory) {
+    ::unlink(link.c_str());
+    if (::symlink(directory.c_str(), link.c_str()) != 0)
+      return make_system_error(concatenate("cannot create ", link));
+  }
+  // Root may stop another user's rack.
+  if (status.st_uid != ::geteuid() && (::lchown(directory.c_str(), status.st_uid, -1) != 0 ||
+                                       ::lchown(link.c_str(), status.st_uid, -1) != 0)) {
+    return make_system_error(concatenate("cannot change the owner of ", directory));
+  }
+  return is_new ? sync_file(rack.get_nodes_directory()) : Status{};
+}
+
+Status save_kept_pool(const RackLayout& rack) {
+  const fs::path link = rack.directory / "pool";
+  if (!has_memory_pool_link(rack.directory)) return {};
+  // The next start reports why a pool is refused.
+  if (!migrate_pool(link)) return {};
+  const Status status =
+      enable_pool_snapshots(rack).and_then([&] { return save_pool_snapshot(link); });
+  if (status) return {};
+  return make_error(
+      status.error().code,
+      concatenate("the pool stays only in memory, where a reboot or a logout deletes ",
+                  "it: ", status.error().message));
+}
+
+Status load_kept_pool(const RackLayout& rack) {
+  const fs::path link = rack.directory / "pool";
+  std::error_code error;
+  if (fs::read_symlink(link, error) == kMovedPoolPath && fs::exists(link)) {
+    // An application may have joined it there.
+    RACKPOOL_TRY(migrate_pool(link));
+    RACKPOOL_TRY(end_interrupted_session(link));
+    RACKPOOL_TRY(check_pool_is_unused(link));
+  }
+  RACKPOOL_TRY(migrate_moved_pool(rack));
+  if (fs::status(link, error).type() != fs::file_type::not_found) return {};
+  const FileDescriptor lock = lock_snapshot_directory(rack);
+  const fs::path snapshot_path = get_snapshot_directory(rack) / kSnapshotName;
+  if (!fs::exists(snapshot_path)) return {};
+  return load_memory_pool(rack.directory, snapshot_path);
+}
+
+Status remove_kept_pool(const RackLayout& rack) {
+  RACKPOOL_TRY(migrate_moved_pool(rack));
+  const fs::path directory = get_snapshot_directory(rack);
+  ::unlink((directory / kPartialSnapshotName).c_str());
+  const FileDescriptor lock = lock_snapshot_directory(rack);
+  if (!lock) return {};
+  for (const char* name : {kPartialSnapshotName, kSnapshotName})
+    ::unlink((directory / name).c_str());
+  if (::rmdir(directory.c_str()) == 0) return {};
+  return make_system_error(concatenate("cannot remove ", directory));
+}
+
+}  // namespace rackpool::rack

@@ -1,0 +1,21 @@
+// The snapshot that keeps a rack's pool in memory across a reboot or a logout. The pool's executor
+// saves it when it stops; see core/fabric/pool_file/pool_snapshot.h. All functions need the rack's
+// lock.
+#pragma once
+
+#include "rackpool/result.h"
+#include "services/daemon/layout.h"
+
+namespace rackpool::rack {
+
+// Gives the rack's pool a snapshot directory, if that pool is in memory and the rack directory is
+// not.
+[[nodiscard]] Status enable_pool_snapshots(const daemon::RackLayout& rack);
+// Saves the snapshot of such a pool, unless it exists or the pool is in use.
+[[nodiscard]] Status save_kept_pool(const daemon::RackLayout& rack);
+// Recreates the pool from its snapshot, if it has one and is gone.
+[[nodiscard]] Status load_kept_pool(const daemon::RackLayout& rack);
+// Deletes the snapshot directory, so that no executor saves another snapshot.
+[[nodiscard]] Status remove_kept_pool(const daemon::RackLayout& rack);
+
+}  // namespace rackpool::rack
