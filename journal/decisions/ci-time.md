@@ -1,0 +1,58 @@
+# Making CI fit in 20 minutes
+
+## Problem
+
+A run took 36 to 59 minutes on 32 cores. No stage's time had been recorded, so that came first. These figures are processor-seconds
+on a machine with a load of 30 to 70, one run each.
+
+| Work | Processor-seconds | Longest job |
+|---|---|---|
+| Release build | about 4,300 | 19 s |
+| Address, thread and fuzz builds | 3,080, 1,640, 940 | |
+| Unit stage | 1,450 | 88 s, the regression seeds |
+| System stage | 6,340 | 508 s, `test_dax_mounts.py`; then 341 s, `test_guest_rack.py` |
+| Address stage | 3,080 | 223 s, the regression seeds |
+| Thread stage | 2,060 | 55 s |
+
+All tests together are 7 minutes of 32 cores. The rest was idle cores: nine phases in series, 6 to 11 jobs at a time, and one worker for each file.
+
+## Builds
+
+| Option | Result |
+|---|---|
+| **ccache with relative paths** | A second checkout had 12 of 12 direct hits |
+| **Four builds side by side** | None leaves cores idle at its end. Not timed alone |
+| **Sanitizer trees build only the tests' targets** | clang-tidy already gives Clang's warnings for the other sources |
+| **mold for test programs** | Little: a link took 0.3 to 0.7 s before. The released programs keep GNU ld |
+| Precompiled standard headers | Built and removed; see below |
+| One tree for the address stage and the fuzzers | Not built: coverage hooks would slow 3,080 s of tests to save 940 |
+
+Precompiled headers worked with ccache across checkouts and with clang-tidy. In four sample files they saved 11 to 30% with GCC, and at most 17% with
+Clang, where two thirds of the time is the back end. But GCC 12 then reported false `-Wstringop-overflow` and `-Warray-bounds` errors inside
+`std::string` in 11 of the first 360 objects. Turning those warnings off would weaken the build's check, to gain about half a minute of a cold run.
+
+clang-tidy runs once for each source, on the product's command. Its key is its version and configuration, the command, and the contents of every
+file in Ninja's dependency log. Only passes are cached.
+
+## Tests
+
+| Option | Verdict |
+|---|---|
+| More CTest jobs and xdist workers | Neither knows the other's load, and xdist knows no cores or durations |
+| One generated CTest project | It has no memory limit, no idle priority and no processor time for each test |
+| **A scheduler of its own, with one process for each test** | Chosen. pytest starts in 0.3 s |
+
+A test's cost is measured, not declared: `tini` adopts its daemons, so their processor time counts. The first plan reserved 1.5 times each test's mean
+load, which adds up to 636 s on 32 cores. But all four stages had run at twice the machine's capacity with one intermittent failure, and that was
+[a bug](../bugs/pause-before-a-tcp-request.md). So only tests with a deadline reserve more than their mean. This replaces the separate phase of
+[deadline-tests.md](deadline-tests.md). Simulator runs and models fill the remaining cores at idle priority.
+
+`test_dax_mounts.py` boots its guests three times, to take a third of the time. `test_guest_rack.py` is then the critical path.
+
+Each fuzzer runs as many inputs as took 30 processor-seconds. In 30 s of real time on the loaded machine they had run 507,044 (frame), 4,612 (layer),
+428 (pool) and 592,443 (table).
+
+## containerd
+
+Debian's stable suite keeps 1.7.24. Version 2 is only in suites that delete old versions, so an exact pin would one day stop every new machine.
+The script takes 2.1.9 while any suite has it, and afterwards warns and takes the oldest remaining 2.x.
