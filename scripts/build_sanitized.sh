@@ -17,4 +17,4 @@ esac
 
 cmake -S . -B "build/$1" -G Ninja --log-level=WARNING -DCMAKE_C_COMPILER=clang-19 \
   -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS_RELEASE=-O1 "${options[@]}"
-ninja -C "build/$1" "${@:2}" $target
+ninja -C "build/$1" -k 20 "${@:2}" $target

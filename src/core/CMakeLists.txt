@@ -44,8 +44,10 @@ target_include_directories(rackpool_executor PRIVATE ${PROJECT_SOURCE_DIR}/inclu
                            ${PROJECT_SOURCE_DIR}/src ${xxhash_INCLUDE_DIRS})
 target_link_libraries(rackpool_executor PRIVATE rackpool_executor_archive tl::expected
                                                 ${xxhash_LIBRARIES} Threads::Threads)
-target_link_options(rackpool_executor PRIVATE -s LINKER:--gc-sections
-                    $<$<NOT:$<BOOL:${RACKPOOL_SANITIZER}>>:-static>)
+target_link_options(rackpool_executor PRIVATE -s LINKER:--gc-sections)
+if(NOT RACKPOOL_SANITIZER)
+  target_link_options(rackpool_executor PRIVATE -static)
+endif()
 # The expression keeps a generator with several configurations from adding a subdirectory.
 set_property(TARGET rackpool_executor
              PROPERTY RUNTIME_OUTPUT_DIRECTORY $<1:${CMAKE_CURRENT_BINARY_DIR}>)
