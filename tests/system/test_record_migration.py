@@ -12,12 +12,14 @@ from pathlib import Path
 
 import pytest
 
-from container_fixtures import create_registry, requires_containers  # noqa: F401
+from container_fixtures import (  # noqa: F401
+    create_registry, receive_keeper_descriptors, requires_containers)
 from image_builder import Entry, build_image
 from node_records import list_image_records, list_leases, read_database_bytes
-from rack_driver import wait_until
+from rack_driver import is_running, wait_until
 from registry_fixtures import encode_auth
 from test_layer_mounts import mount_snapshot, preload_library, read_files
+from test_mount import find_keeper
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
 
 pytestmark = requires_containers
@@ -87,7 +89,7 @@ def expect_migrated_records(rack, root):
     assert list(rack.directory.glob("nodes/0/mount/trees/*/key")) == []
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "6075d56", "1745819"])
+@pytest.mark.parametrize("release", ["0.1.0", "6075d56", "6d37236", "1745819"])
 def test_mount_and_snapshot_of_a_release_open_with_their_owners(snapshots, registry, tmp_path,
                                                                 release):
     rack = snapshots.rack
@@ -160,3 +162,16 @@ def test_first_release_loses_the_credentials_of_other_registries(make_rack):
     rack.inject_fault("restart", 0)
     assert len(list_image_records(rack)) == 2
     assert encode_auth("user", "unused").encode() not in read_database_bytes(rack)
+
+
+def test_mount_of_an_earlier_keeper_is_replaced_at_the_same_path(make_rack, registry):
+    rack = make_rack(1, "32MiB")
+    root = rack.mount_image(registry.push_image("app", build_image([{"file": b"contents"}])))
+    keeper_pid = find_keeper(rack)
+    rack.inject_fault("kill", 0)
+    with receive_keeper_descriptors(rack) as descriptors:
+        # The size of the request journal includes its version.
+        os.ftruncate(descriptors[1], os.fstat(descriptors[1]).st_size - 1)
+    rack.inject_fault("restart", 0)
+    assert not is_running(keeper_pid)
+    assert (root / "file").read_bytes() == b"contents"

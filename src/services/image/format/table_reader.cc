@@ -86,7 +86,7 @@ struct TableReader::Source {
 Result<TablePointer> TableReader::open(int descriptor) {
   struct stat status{};
   if (::fstat(descriptor, &status) != 0) return make_system_error("cannot inspect a table file");
-  const TablePointer table(new TableReader);
+  TablePointer table(new TableReader);
   const std::uint64_t size = table->size_ = status.st_size;
   TableFooter footer;
   if (size < sizeof footer) return make_error(ErrorCode::corrupt, "a table is truncated");
@@ -126,7 +126,7 @@ Result<TablePointer> TableReader::open(int descriptor) {
 }
 
 Result<TablePointer> TableReader::wrap_bytes(TableBytes bytes) {
-  const TablePointer table(new TableReader);
+  TablePointer table(new TableReader);
   RACKPOOL_ASSIGN(sections, TableSections::parse(bytes.get_bytes()));
   table->sections_ = sections;
   table->size_ = bytes.size;
@@ -181,7 +181,7 @@ Result<TableReader::BlockPointer> TableReader::get_block(std::size_t block_index
     return BlockPointer(source_->bytes, &source_->bytes[block_index * kBlockBytes]);
   if (BlockPointer block = cached_blocks_[block_index].lock()) return block;
   lock.unlock();
-  const auto block = allocate_bytes(get_block_bytes(block_index));
+  auto block = allocate_bytes(get_block_bytes(block_index));
   RACKPOOL_TRY(read_block(block_index, {block.get(), get_block_bytes(block_index)}));
   get_block_cache().add_block(this, block);
   lock.lock();
