@@ -13,6 +13,7 @@
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/tcp/byte_queue.h"
 #include "core/fabric/tcp/credentials.h"
+#include "core/fabric/tcp/frame_pipeline.h"
 #include "core/fabric/tcp/protocol.h"
 #include "core/fabric/tcp/sparse_lines.h"
 #include "core/fabric/tcp/tls_engine.h"
@@ -335,7 +336,8 @@ TEST_F(TcpTest, MalformedFrameClosesOnlyItsConnection) {
       [](RawClient& client) { client.send_values(FrameHeader{FrameType::revoke, 513, 4104}); },
       [](RawClient& client) { client.send_values(FrameHeader{FrameType::execute, 2, 32}); },
       [](RawClient& client) {
-        client.send_values(FrameHeader{FrameType::execute, 1, 32}, WireOperation{.kind = 9});
+        client.send_values(FrameHeader{FrameType::execute, 1, sizeof(WireOperation)},
+                           WireOperation{.kind = 9});
       },
       [](RawClient& client) {
         client.send_values(FrameHeader{FrameType::read_lines, 2, 32}, PoolRange{{}, 64},
@@ -376,7 +378,7 @@ TEST_F(TcpTest, BytesInFlightNeverLandAfterRevocation) {
   const Incarnation incarnation = victim.attach_node(NodeId{1});
   victim.send_values(FrameHeader{FrameType::execute, 1, sizeof(WireOperation)});
   revoker.revoke_one(incarnation);
-  victim.send_values(WireOperation{to_integer(WordOperation::Kind::fetch_add), control_, 1, 0});
+  victim.send_values(ExecuteCodec::encode({WordOperation::Kind::fetch_add, control_, 1}));
   const std::string response = victim.receive_until_closed();
   ASSERT_EQ(response.size(), sizeof(FrameHeader));
   EXPECT_EQ(read_wire_value<FrameHeader>(to_bytes(response)).type, FrameType::detached);

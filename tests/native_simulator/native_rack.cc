@@ -130,18 +130,25 @@ class NativeRack {
         },
         2ms);
     memory_.crash_host(previous.host_index);
-    attempt_servers(previous.host_index, 0);
+    if (random_.draw_percent(50)) return attempt_servers(previous.host_index, 0);
+    clear_server_claim();
+    start_server_on_any_host();
+  }
+
+  // Its host keeps the lines that it has cached.
+  void move_server() {
+    RACKPOOL_COUNT_CASE("native.pool_process_moved");
+    const HostedProcess previous = std::exchange(server_, {});
+    scheduler_.wake_all(&server_);
+    scheduler_.join_task(*previous.main_task);
+    start_server_on_any_host();
   }
 
   void replace_server() {
     const HostedProcess previous = server_;
     switch (random_.draw_below(5)) {
       case 0:
-        RACKPOOL_COUNT_CASE("native.pool_process_moved");
-        server_ = {};
-        scheduler_.wake_all(&server_);
-        scheduler_.join_task(*previous.main_task);
-        start_server_on_any_host();
+        move_server();
         break;
       case 1:
         RACKPOOL_COUNT_CASE("native.pool_process_fenced");
@@ -251,7 +258,7 @@ class NativeRack {
     for (int round = 0; round < 24; ++round) {
       run_nodes(48 * schedule_.round_trip,
                 [this](std::size_t host_index) { return host_index != server_.host_index; });
-      crash_server_inside_fence();
+      round % 2 == 0 ? move_server() : crash_server_inside_fence();
     }
   }
 
