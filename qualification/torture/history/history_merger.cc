@@ -11,7 +11,10 @@ Status HistoryMerger::add_directory(const std::filesystem::path& directory,
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
     if (entry.path().extension() != kHistoryExtension) continue;
-    RACKPOOL_ASSIGN(cursor, HistoryCursor::open(entry.path(), retained_file_bytes));
+    // The control history grows slowly, and has the faults that explain all others.
+    const bool is_control = entry.path() == get_control_history_path(directory);
+    RACKPOOL_ASSIGN(
+        cursor, HistoryCursor::open(entry.path(), is_control ? std::nullopt : retained_file_bytes));
     files_.push_back({std::move(cursor), shared_alignment, {}});
   }
   if (error) {

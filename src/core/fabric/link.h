@@ -74,8 +74,9 @@ class Link {
   // From now on, threads with ThreadPriority::lease never wait for other threads' round trips.
   // Called at most once, before any of them starts.
   virtual void reserve_lease_channel() {}
-  // The fabric can afford one lease renewal in the whole rack per this duration.
-  [[nodiscard]] virtual Duration get_renewal_cost() const { return {}; }
+  // The fabric can afford one lease renewal in the whole rack per this duration. On one host,
+  // a renewal wakes the node twice and the executor once.
+  [[nodiscard]] virtual Duration get_renewal_cost() const { return std::chrono::microseconds(100); }
   // Detaches another node's `incarnation` if its process has certainly ended. A back end whose pool
   // process notices that needs nothing.
   virtual void detach_if_exited(Incarnation /*incarnation*/) {}

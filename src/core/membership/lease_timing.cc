@@ -8,7 +8,7 @@
 namespace rackpool {
 namespace {
 
-// Over a network, a larger rack halves its lease traffic at the price of a longer grace period. Two
+// A larger rack renews less often, in one round trip, at the price of a longer grace period. Two
 // round trips in each tick of 16 ms are 8,000 a second at this size.
 constexpr std::uint64_t kMaxImmediateRenewalNodeCount = 64;
 // About this many nodes of such a rack still renew on each tick. Without them, each failure of the
@@ -30,7 +30,7 @@ bool is_large_rack(const PoolParameters& parameters) {
 
 LeaseTiming::LeaseTiming(const PoolParameters& parameters, bool has_network_latency)
     : parameters(parameters),
-      defers_renewal(has_network_latency && is_large_rack(parameters)),
+      defers_renewal(is_large_rack(parameters)),
       max_heartbeat_age(parameters.renew_deadline),
       max_lease_age(parameters.renew_deadline),
       max_counted_gap(parameters.renew_deadline / 4),

@@ -28,7 +28,7 @@ class SimulatedLink final : public Link {
     pacer_.wait_for_admission(timeout);
   }
   [[nodiscard]] Duration get_renewal_cost() const override {
-    return pool_.options_.is_remote ? pacer_.get_renewal_cost() : Duration{};
+    return pool_.options_.is_remote ? pacer_.get_renewal_cost() : Link::get_renewal_cost();
   }
   void set_dirty_line_source(const std::function<std::vector<LineWrite>()>& source) override {
     list_dirty_lines_ = source;

@@ -15,6 +15,9 @@ constexpr Duration kRequestTimeout = 10s;
 // In each such interval, only one process of the host starts an executor. One that is paused while
 // it does so thus delays the others by at most this long.
 constexpr Duration kLaunchInterval = 100ms;
+// Each query of a file lock scans the locks of all nodes under one spin lock. So in each such
+// interval, only one of the processes that wait for the executor asks whether it exists.
+constexpr Duration kPresenceCheckInterval = 2ms;
 constexpr Duration kExitTimeout = 100ms;
 
 }  // namespace
@@ -66,7 +69,7 @@ void FilePool::post_request(const ring::HostRequest& request) const {
 Status FilePool::repeat_with_executor(const std::function<bool()>& attempt) {
   Runtime& runtime = get_system_runtime();
   Backoff backoff(runtime, 100us, 20ms);
-  for (Duration elapsed{}; !attempt();) {
+  for (Duration elapsed{}, uncounted{}; !attempt();) {
     RACKPOOL_TRY(mapping_->check_intact());
     if (elapsed >= kRequestTimeout) {
       return make_error(ErrorCode::unavailable, concatenate("the executor of pool file ",
@@ -75,13 +78,21 @@ Status FilePool::repeat_with_executor(const std::function<bool()>& attempt) {
     RACKPOOL_TRY(start_missing_executor(Duration::max()));
     const Duration delay = backoff.get_next_delay();
     runtime.sleep_for(delay);
+    uncounted += delay;
+    if (uncounted < kLaunchInterval) continue;
     if (file_.is_incarnation_locked(kServingLock) || !file_.is_incarnation_locked(kServerLock))
-      elapsed += delay;
+      elapsed += uncounted;
+    uncounted = {};
   }
   return {};
 }
 
 Status FilePool::start_missing_executor(Duration timeout) {
+  const Duration now = get_system_runtime().get_time().time_since_epoch();
+  if (!ring::Doorbells(mapping_->get_file_memory(), layout_)
+           .try_claim_interval(static_cast<std::uint32_t>(now / kPresenceCheckInterval))) {
+    return {};
+  }
   const std::unique_lock lock(launcher_mutex_, std::try_to_lock);
   if (!lock || file_.is_incarnation_locked(kServerLock)) return {};
   // Before the launch lock, which a process that cannot reach the file must leave to others.

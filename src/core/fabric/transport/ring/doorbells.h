@@ -27,6 +27,13 @@ class Doorbells {
     if (!has_response()) wait_on_word(layout_.get_wait_word(ring), value, timeout);
   }
 
+  // For a node. Returns true to about one caller of the whole host for each `interval_index`.
+  [[nodiscard]] bool try_claim_interval(std::uint32_t interval_index) const {
+    // It shares the line of the sleep word.
+    const std::atomic_ref word = get_word(layout_.sleep_word + kWordBytes);
+    return word.load() != interval_index && word.exchange(interval_index) != interval_index;
+  }
+
   // The rest is for the executor.
   // Calls `visit` with the index of each ring below `ring_count` whose doorbell is set.
   template <typename Visitor>
