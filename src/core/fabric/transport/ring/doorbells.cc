@@ -21,9 +21,11 @@ bool Doorbells::announce_request(RingId ring) const {
 
 void Doorbells::wake_executor() const { clear_and_wake(layout_.sleep_word); }
 
-void Doorbells::wake_waiters(RingId ring) const {
+bool Doorbells::wake_waiters(RingId ring) const {
   const std::uint64_t position = layout_.get_wait_word(ring);
-  if (get_word(position).load() != 0) clear_and_wake(position);
+  if (get_word(position).load() == 0) return false;
+  clear_and_wake(position);
+  return true;
 }
 
 void Doorbells::wait_on_word(std::uint64_t position, std::uint32_t expected,

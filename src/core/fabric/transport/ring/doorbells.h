@@ -48,8 +48,8 @@ class Doorbells {
   // A doorbell stays set while the executor polls its ring, so that a busy node only loads it. The
   // ring must be polled once more after this call.
   void clear_doorbell(std::size_t ring_index) const { get_doorbell(ring_index).store({}); }
-  // Follows the ring's responses and a full fence.
-  void wake_waiters(RingId ring) const;
+  // Follows the ring's responses and a full fence. Returns whether a thread was waiting.
+  [[nodiscard]] bool wake_waiters(RingId ring) const;
   // Sleeps until a request is announced, unless `has_request`. Returns whether it has slept.
   template <typename Predicate>
   bool wait_for_request(Duration timeout, Predicate has_request) const {

@@ -57,12 +57,7 @@ void RingPoller::select_rings(bool should_poll_all, std::vector<std::size_t>& ri
     const std::size_t index = attached_rings_[idle_index_];
     if (last_active_polls_[index] == 0) ring_indices.push_back(index);
   }
-  // A full round leaves out the last rings, so their order rotates.
-  if (!active_rings_.empty()) {
-    const auto first = static_cast<std::ptrdiff_t>(poll_count_ % active_rings_.size());
-    std::ranges::rotate_copy(active_rings_, active_rings_.begin() + first,
-                             std::back_inserter(ring_indices));
-  }
+  ring_indices.insert(ring_indices.end(), active_rings_.begin(), active_rings_.end());
 }
 
 }  // namespace rackpool::ring

@@ -26,6 +26,9 @@ constexpr Duration kDoorbellTimeout = 100ms;
 // delays every waiting node by about 70 us, and this many rounds take about 8 ms.
 constexpr std::uint64_t kRoundsPerYield = 4096;
 constexpr Duration kYieldDuration = 10us;
+// Waking a thread on an idle core of a virtual machine takes 40 us or more, which would limit the
+// rack to 25,000 requests/s. The waiters that a round has no time for wake by their own timers.
+constexpr Duration kMaxWakeDuration = 100us;
 
 }  // namespace
 
@@ -140,6 +143,9 @@ Duration RingServer::count_busy_round() {
 
 void RingServer::begin_poll(bool should_poll_all) {
   poller_.select_rings(should_poll_all, polled_rings_);
+  for (const std::size_t index : postponed_rings_) rings_[index].is_postponed = false;
+  polled_rings_.insert(polled_rings_.begin(), postponed_rings_.begin(), postponed_rings_.end());
+  postponed_rings_.clear();
   published_poll_count_.store(poller_.get_poll_count(), std::memory_order_relaxed);
   const bool polls_all_host_lines = should_poll_all || model_.is_coherent();
   first_polled_host_line_ =
@@ -193,12 +199,19 @@ void RingServer::commit_round() {
   log_.commit_words(executor_.get_memory().finish_round(), responses_);
   if (!commit_progress()) return;
   log_.send_responses(responses_);
-  if (model_.is_coherent()) {
-    native::fence_memory();  // The responses, then the wait words.
-    for (const std::size_t index : polled_rings_)
-      doorbells_.wake_waiters(RingId::from_index(index));
-  }
+  if (model_.is_coherent()) wake_waiters();
   if (std::exchange(has_ended_port_, false)) options_.on_port_ended();
+}
+
+void RingServer::wake_waiters() {
+  native::fence_memory();  // The responses, then the wait words.
+  std::optional<TimePoint> deadline;
+  for (const ReceivedLine& line : lines_) {
+    if (!doorbells_.wake_waiters({get_node_id(line.issuer), line.ring_kind})) continue;
+    const TimePoint now = options_.runtime.get_time();
+    deadline = deadline.value_or(now + kMaxWakeDuration);
+    if (now > *deadline) return;
+  }
 }
 
 bool RingServer::commit_progress() {
@@ -229,7 +242,14 @@ void RingServer::receive_requests() {
   payload_bytes_ = 0;
   for (const std::size_t index : polled_rings_) {
     poller_.mark_active(index);
+    const std::size_t line_count = lines_.size();
     while (lines_.size() < kMaxRoundLineCount && receive_line(index)) {
+    }
+    const bool is_round_full = line_count == kMaxRoundLineCount ||
+                               payload_bytes_ + kPayloadRingBytes > kMaxRoundPayloadBytes;
+    if (is_round_full && lines_.size() == line_count &&
+        !std::exchange(rings_[index].is_postponed, true)) {
+      postponed_rings_.push_back(index);
     }
   }
 }

@@ -46,6 +46,8 @@ class RingServer {
     std::uint64_t first_cached_sequence = 0;
     // How many lines from `next_sequence` on may have been prefetched before they were written.
     std::uint64_t prefetched_line_count = 1;
+    // Whether it is in `postponed_rings_`.
+    bool is_postponed = false;
   };
   struct ReceivedLine {
     std::array<Command, kCommandsPerLine> commands;
@@ -65,6 +67,7 @@ class RingServer {
   void begin_poll(bool should_poll_all);
   Activity serve_round();
   void commit_round();
+  void wake_waiters();
   // Returns false, and ends the service, if the pool file is stale.
   bool commit_progress();
 
@@ -98,6 +101,9 @@ class RingServer {
   RingPoller poller_{options_.geometry.port_count, model_.is_coherent() ? &doorbells_ : nullptr};
   std::vector<Ring> rings_ = std::vector<Ring>(options_.geometry.port_count * kRingKindCount);
   std::array<std::uint64_t, kHostRequestLineCount> served_nonces_{};
+
+  // The rings that did not fit the last round, oldest first. They begin the next one.
+  std::vector<std::size_t> postponed_rings_;
 
   // The current round.
   std::vector<std::size_t> polled_rings_;
