@@ -16,6 +16,8 @@ constexpr Duration kIncoherentSpinDuration = 150us;
 constexpr Duration kLeaseSpinDuration = 20us;
 // A response counts as late after this time, and again after each further interval.
 constexpr Duration kLateResponseInterval = 10ms;
+// A busy executor does not wake every waiter.
+constexpr Duration kMinSleepDuration = 1ms;
 // Thousands of polling threads must leave the processors to an executor that is starting.
 constexpr Duration kMaxSleepDuration = 50ms;
 
@@ -199,8 +201,8 @@ bool RequestRing::sleep_until_completion(Ticket ticket) {
       options_.on_late_response();
     }
     if (options_.model.is_coherent()) {
-      doorbells_.wait_for_response(
-          id_, std::clamp(elapsed / 2, kLateResponseInterval, kMaxSleepDuration), is_complete);
+      doorbells_.wait_for_response(id_, std::min(kMinSleepDuration + elapsed, kMaxSleepDuration),
+                                   is_complete);
     } else {
       runtime.sleep_for(std::min(kIncoherentSpinDuration + elapsed, kMaxSleepDuration));
     }

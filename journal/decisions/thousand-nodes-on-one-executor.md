@@ -1,0 +1,26 @@
+# A thousand nodes on one executor
+
+**Problem.** The first run of `torture --nodes 1000 --seed 11` on the executor fenced 9,742 healthy nodes and never recovered. All runs are single ones, on 32 virtual
+cores that compilers and other tests also used.
+
+| Change, each on top of the last | Faults | Healthy nodes fenced |
+|---|---|---|
+| None | All | 9,742 |
+| One waiter in 2 ms asks whether the executor exists, and a large rack renews every 100 ms | All; executor only | 497; 3,752 and 4,335 |
+| Rings are served in order of arrival, and a round wakes waiters for at most 100 us | All; executor only | 0; 0 |
+
+Each row has two changes, which were not measured apart.
+
+**The lock list.** Linux keeps a file's locks in one list under one spin lock, and each node holds one. Every query, and every `close`, scans it. Once the executor was 10 ms
+late, all lease threads did both, at real-time priority: `pool-agent` had 35% of all samples, nearly all in that spin lock. The rejoins did the same and had 26%.
+
+**Renewals.** Only TCP racks deferred them. On one host a renewal wakes three threads, so every rack above 64 nodes now spends one renewal in 100 us. A silent node there is
+fenced after 1.125 s instead of 1 s, and a grace period takes two intervals.
+
+**Wake-ups.** After a pause of the executor the epoch rose by 13 in 1.6 s instead of 43. The executor spent 55% of its time in `futex_wake`, because each idle core needs an
+interrupt that the hypervisor delivers. Waiters that a round does not reach now wake by their own timers.
+
+**Order.** A full round took the rings from the front of the list, which rotated by one each round. Low ids sent their next request before the round ended, so one of them kept
+ticking while nodes above 760 got no answer, and it fenced those. With arrival order, the node that ticks waits as long as any other.
+
+**Wrong guess.** I first blamed the new executor's page faults. They were 5% of its samples.
