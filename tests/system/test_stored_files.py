@@ -19,6 +19,7 @@ from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, Rack, is_runn
                          wait_until)
 from stored_files import (FIXTURE_DIRECTORY, PAGE_BYTES, Machine, copy_file, make_values,
                           start_rack, take_token, tear_file, write_values, zero_page)
+from test_executor_faults import list_executors
 from test_snapshot_service import Snapshots
 
 pytestmark = needs_root
@@ -58,7 +59,10 @@ def list_process_ids(rack):
 
 
 def kill_rack(rack):
-    pids = list_process_ids(rack)
+    # A `file` pool's executor would stop the pool cleanly after its nodes.
+    pids = list_process_ids(rack) + list_executors(rack)
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
     for pid in pids:
         os.kill(pid, signal.SIGKILL)
     wait_until(lambda: not any(map(is_running, pids)))
