@@ -1,15 +1,12 @@
 // The quota on bytes, for tenants whose values share segments.
-#include <gtest/gtest-spi.h>
-
 #include <latch>
 #include <map>
 #include <random>
 #include <thread>
 
-#include "core/index/index_sample.h"
-#include "core/index/slot.h"
 #include "core/node/access.h"
 #include "core/node/member.h"
+#include "core/quota/quota_writer.h"
 #include "core/rack_fixture.h"
 
 namespace rackpool::test {
@@ -190,102 +187,46 @@ TEST_F(AtomicQuotaTest, ConcurrentPublishesOfSeveralNodesShareTheQuota) {
   EXPECT_EQ(count_saved_publishes(nodes), 1);
 }
 
-// A coarse sample reads at most the first half of the rows of this index. The quota is 32 MiB.
-class SkewedIndexQuotaTest : public RackFixture {
- protected:
-  void SetUp() override {
-    create_rack({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 25});
-  }
-
-  // Saves values of 500 kB whose keys have both buckets in one half of the index.
-  static void put_skewed_values(Node& node, std::string_view tenant, int value_count,
-                                bool is_in_first_half) {
-    const Layout& layout = detail::Access::get_member(node)->layout;
-    const PoolOffset middle_offset = layout.index.get_bucket_offset(layout.index.bucket_count / 2);
-    put_selected_values(node, tenant, value_count, [&](PoolOffset bucket_offset) {
-      return (bucket_offset < middle_offset) == is_in_first_half;
-    });
-  }
-
-  // As `put_skewed_values`, but the halves are those of the order in which a sample reads buckets.
-  static void put_values_by_sample_row(Node& node, std::string_view tenant, int value_count,
-                                       bool is_in_first_half) {
-    const Layout& layout = detail::Access::get_member(node)->layout;
-    const std::vector<PoolRange> first_half =
-        get_sample_ranges(layout, 0, layout.index.bucket_count / kSampleRowBucketCount / 2);
-    put_selected_values(node, tenant, value_count, [&](PoolOffset bucket_offset) {
-      return std::ranges::any_of(first_half, [&](const PoolRange& range) {
-               return bucket_offset >= range.offset && bucket_offset < range.offset + range.size;
-             }) == is_in_first_half;
-    });
-  }
-
- private:
-  static void put_selected_values(Node& node, std::string_view tenant, int value_count,
-                                  const std::function<bool(PoolOffset)>& is_selected) {
-    const Layout& layout = detail::Access::get_member(node)->layout;
-    Session session = get_or_throw(node.open_session());
-    const std::string value(500'000, 'v');
-    for (int index = 0; value_count > 0; ++index) {
-      const std::string name = "skewed/" + std::to_string(index);
-      const Probe probe(layout, ObjectKind::value, {tenant, name});
-      if (!std::ranges::all_of(probe.buckets.lines, is_selected)) continue;
-      get_or_throw(session.put(probe.key, to_bytes(value)));
-      --value_count;
-    }
-  }
-};
-
-TEST_F(SkewedIndexQuotaTest, AnUnderestimateAdmitsNoPublishBeyondTheQuota) {
-  Node node = join_node(0);
-  put_skewed_values(node, "tenant", 40, false);
-  Session session = get_or_throw(node.open_session());
-  EXPECT_THAT(publish_values(session, "", 40), FailsWith(ErrorCode::full));
+// The quota is 32 MiB, and a sample of this index would miss most values.
+TEST_F(AtomicQuotaTest, APublishInASectionStaysWithinTheQuota) {
+  create_rack(
+      {.pool_bytes = 128 * kMebibyte, .index_capacity = 2'000'000, .tenant_quota_percent = 25});
+  Node first_node = join_node(0);
+  Session first = get_or_throw(first_node.open_session());
+  ASSERT_THAT(publish_values(first, "first/", 50), IsOk());
+  first_node.leave();
+  Node second_node = join_node(1);
+  Session second = get_or_throw(second_node.open_session());
+  const ReadSection section = second.begin_read();
+  EXPECT_THAT(publish_values(second, "second/", 15), FailsWith(ErrorCode::full));
+  EXPECT_THAT(publish_values(second, "second/", 14), IsOk());
 }
 
-TEST_F(SkewedIndexQuotaTest, AnOverestimateRefusesNoPublishWithinTheQuota) {
-  Node node = join_node(0);
-  Session session = get_or_throw(node.open_session());
-  // With these, the bound from the segment table cannot admit the publish.
-  put_skewed_values(node, "other", 16, false);
-  put_skewed_values(node, "tenant", 14, true);
-  EXPECT_THAT(publish_values(session, "", 40), IsOk());
-}
-
-TEST_F(SkewedIndexQuotaTest, ValuesOutsideACoarseSampleAdmitNoPublishBeyondTheQuota) {
-  Node node = join_node(0);
-  put_values_by_sample_row(node, "tenant", 40, false);
-  Session session = get_or_throw(node.open_session());
-  EXPECT_THAT(publish_values(session, "", 40), FailsWith(ErrorCode::full));
-}
-
-TEST_F(SkewedIndexQuotaTest, ValuesInsideACoarseSampleRefuseNoPublishWithinTheQuota) {
-  Node node = join_node(0);
-  Session session = get_or_throw(node.open_session());
-  put_values_by_sample_row(node, "other", 16, false);
-  put_values_by_sample_row(node, "tenant", 14, true);
-  EXPECT_THAT(publish_values(session, "", 40), IsOk());
-}
-
-// A sample inside a read section reads at most the first half of the rows of this index. The quota
-// is 32 MiB.
-class SectionQuotaTest : public SkewedIndexQuotaTest {
- protected:
-  void SetUp() override {
-    create_rack(
-        {.pool_bytes = 128 * kMebibyte, .index_capacity = 2'000'000, .tenant_quota_percent = 25});
+// Each of eight tenants has 12 MiB of its quota of 12 MiB pending on node 0.
+TEST_F(AtomicQuotaTest, PendingWritesAreChargedOnlyToTheirTenants) {
+  constexpr std::uint64_t kPendingBytes = 12 * kMebibyte;
+  create_rack({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 10});
+  Node pending_node = join_node(0);
+  const auto member = detail::Access::get_member(pending_node);
+  member->port.register_thread();
+  QuotaWriter writer(member->layout, member->runtime, member->tenant_accounts);
+  writer.begin_writes();
+  Duration wait_duration{};
+  for (int index = 0; index < 8; ++index) {
+    TenantAccount& account =
+        writer.get_account(get_tenant_id(member->layout, "writer-" + std::to_string(index)));
+    ASSERT_TRUE(writer.admit_blocks(account, {kPendingBytes, kMebibyte, false}, wait_duration));
   }
-};
-
-// Expected to fail: see journal/bugs/section-samples-miss-byte-quota.md.
-TEST_F(SectionQuotaTest, APublishInASectionStaysWithinTheQuota) {
-  Node node = join_node(0);
-  put_values_by_sample_row(node, "tenant", 50, false);
+  Node node = join_node(1);
+  const auto reader = detail::Access::get_member(node);
+  reader->port.register_thread();
+  for (int index = 0; index < 10'000; ++index)
+    ASSERT_EQ(reader->tenants.load_usage(get_tenant_id(reader->layout, std::to_string(index))),
+              TenantUsage{});
   Session session = get_or_throw(node.open_session());
-  ASSERT_THAT(publish_values(session, "", 40), FailsWith(ErrorCode::full));
   const ReadSection section = session.begin_read();
-  const auto result = publish_values(session, "", 40);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_error(result, ErrorCode::full)), "full");
+  EXPECT_THAT(session.put({"writer-7", "key"}, {}), FailsWith(ErrorCode::full));
+  EXPECT_THAT(publish_values(session, "", 24), IsOk());
 }
 
 class NewNodeQuotaTest : public RackFixture {
@@ -339,71 +280,21 @@ TEST_F(NewNodeQuotaTest, ThreadsCannotExceedTheKeyQuota) {
 
 using OverwriteQuotaTest = RackFixture;
 
-TEST_F(OverwriteQuotaTest, OverwritesNearTheQuotaTakeNoSamples) {
+// The values take 28 MiB of the quota of 32 MiB, and the threads have up to 8 MiB pending.
+TEST_F(OverwriteQuotaTest, ConcurrentOverwritesNearTheQuotaAreNotRefused) {
   create_rack({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 25});
   Node node = join_node(0);
-  Session session = get_or_throw(node.open_session());
-  const std::string value(500'000, 'v');
-  const auto put_values = [&] {
-    for (int index = 0; index < 56; ++index)
-      get_or_throw(session.put({"tenant", std::to_string(index)}, to_bytes(value)));
-  };
-  const ByteQuota& quota = detail::Access::get_member(node)->byte_quota;
-  put_values();
-  const std::uint64_t first_count = quota.get_sample_count();
-  put_values();
-  // The last insert may have left one due.
-  EXPECT_LE(quota.get_sample_count() - first_count, 1);
-}
-
-using WriteDeclarationTest = RackFixture;
-
-TEST_F(WriteDeclarationTest, WritesForSeveralTenantsAreNotChargedToAnother) {
-  constexpr std::uint64_t kLargeTenantHash = 1;
-  constexpr std::uint64_t kSmallTenantHash = 2;
-  constexpr std::uint64_t kIdleTenantHash = 3;
-  create_rack({.pool_bytes = 128 * kMebibyte, .segment_bytes = kSegmentBytes});
-  Node writer_node = join_node(0);
-  Node reader_node = join_node(1);
-  const auto writer = detail::Access::get_member(writer_node);
-  const auto reader = detail::Access::get_member(reader_node);
-  const auto load_declared_bytes = [&](std::uint64_t tenant_hash) {
-    std::atomic<std::uint64_t> idle_count = 0;
-    return PeerDeclarations(reader->port, reader->layout, idle_count).sum_bytes(tenant_hash);
-  };
-  writer->port.register_thread();
-  reader->port.register_thread();
-  OwnDeclaration declaration(writer->port, writer->layout);
-  declaration.declare_writes(
-      {{kLargeTenantHash, 3 * kSegmentBytes}, {kSmallTenantHash, 2 * kSegmentBytes}});
-  EXPECT_EQ(load_declared_bytes(kLargeTenantHash), 3 * kSegmentBytes);
-  EXPECT_EQ(load_declared_bytes(kIdleTenantHash), 0);
-
-  declaration.withdraw_writes({{kSmallTenantHash, 4 * kSegmentBytes}});
-  EXPECT_EQ(load_declared_bytes(kLargeTenantHash), 0);
-  EXPECT_EQ(load_declared_bytes(kSmallTenantHash), 4 * kSegmentBytes);
-}
-
-TEST_F(WriteDeclarationTest, EveryTenantOfANodeIsDeclared) {
-  create_rack({.pool_bytes = 128 * kMebibyte, .segment_bytes = kSegmentBytes});
-  Node writer_node = join_node(0);
-  Node reader_node = join_node(1);
-  const auto writer = detail::Access::get_member(writer_node);
-  const auto reader = detail::Access::get_member(reader_node);
-  writer->port.register_thread();
-  reader->port.register_thread();
-  OwnDeclaration declaration(writer->port, writer->layout);
-  BytesByTenant pending_bytes;
-  for (std::uint64_t tenant_count = 1; tenant_count <= 12; ++tenant_count) {
-    const std::uint64_t max_bytes = (tenant_count + 1) * kSegmentBytes;
-    pending_bytes[mix_bits(tenant_count)] = max_bytes;
-    declaration.declare_writes(pending_bytes);
-    std::atomic<std::uint64_t> idle_count = 0;
-    const PeerDeclarations peers(reader->port, reader->layout, idle_count);
-    for (const auto& [hash, bytes] : pending_bytes) {
-      EXPECT_GE(peers.sum_bytes(hash), bytes);
-      EXPECT_LE(peers.sum_bytes(hash), tenant_count <= 3 ? bytes : max_bytes);
-    }
+  std::vector<std::jthread> threads(4);
+  for (int index = 0; std::jthread & thread : threads) {
+    thread = std::jthread([&, prefix = std::to_string(index++) + "/"] {
+      Session session = get_or_throw(node.open_session());
+      for (int count = 0; count < 28; ++count) {
+        // Each thread has 14 values.
+        const int number = count % 4;
+        EXPECT_THAT(publish_values(session, prefix + std::to_string(number), number == 3 ? 2 : 4),
+                    IsOk());
+      }
+    });
   }
 }
 

@@ -133,6 +133,24 @@ TEST_F(CleaningReserveTest, PutsSucceedAfterAnInterruptionOfTheSlotChanges) {
   expect_accepted_puts(16);
 }
 
+TEST_F(CleaningReserveTest, RestoreKeepsAnInterruptedCleaningResumable) {
+  ASSERT_NO_FATAL_FAILURE(create_victims(8, 1, 16, 1));
+  interrupt_cleaning(/*has_linked_copies=*/true, [this] {
+    for (Node& node : nodes_) detail::Access::get_member(node)->stop();
+  });
+  cleaner_.reset();
+  sessions_.clear();
+  nodes_.clear();
+  ASSERT_TRUE(wait_until([this] { return restore_pool(directory_ / "pool").has_value(); }));
+  const Node node = join_node(0);
+  // No writer asks for space, so only the resumption can empty the victim.
+  EXPECT_TRUE(wait_until([this] {
+    const PoolStatus status = get_status();
+    return status.capacity_bytes - status.free_segment_bytes == kLargeSegmentBytes;
+  }));
+  EXPECT_EQ(get_or_throw(open_inspector().check()).value_count, kValuesPerSegment / 16 * 15);
+}
+
 TEST_F(CleaningReserveTest, VictimWithLinkedCopiesCannotBeReopened) {
   ASSERT_NO_FATAL_FAILURE(create_victims(8, 1, 16, 1));
   interrupt_cleaning(/*has_linked_copies=*/true, [this] {

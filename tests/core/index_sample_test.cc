@@ -1,8 +1,6 @@
 // Estimates from the index, after a client has erased the first keys of a scan.
 #include "core/index/index_sample.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "core/node/access.h"
@@ -103,8 +101,6 @@ TEST_F(IndexSampleTest, EachBucketIsInExactlyOneRow) {
   }
 }
 
-// Expected to fail: see journal/bugs/scan-order-eviction-bypassed-quotas.md. A tenant that erases
-// its newest key after each refusal tends to keep such keys.
 TEST_F(IndexSampleTest, KeysOutsideTheSampleCountTowardsTheQuota) {
   constexpr std::size_t kMaxKeyCount = 65'536 * 9 / 8 / 10;
   create_rack({.index_capacity = 65'536, .tenant_quota_percent = 10});
@@ -125,7 +121,7 @@ TEST_F(IndexSampleTest, KeysOutsideTheSampleCountTowardsTheQuota) {
     is_refused = !session.put(probe.key, to_bytes("value"));
     ++key_count;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  EXPECT_TRUE(is_refused);
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"
-#include "core/reclamation/write_declarations.h"
 
 namespace rackpool::test {
 namespace {
@@ -50,24 +49,6 @@ TEST_F(KnownIssueTest, ReservationOfManyKeysDelaysNoUnrelatedKey) {
     ASSERT_THAT(sessions_[1].put({"tenant", "unrelated-" + std::to_string(index)}, {}), IsOk());
   // The puts have waited until the reservation expired.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reserved()), "is_reserved");
-}
-
-TEST_F(KnownIssueTest, PendingWritesOfFourTenantsAreChargedToNoOther) {
-  start_nodes(30s);
-  const Layout& layout = get_member(0).layout;
-  BytesByTenant pending_bytes;
-  for (int index = 0; index < 4; ++index) {
-    pending_bytes[hash_tenant(layout, "writer-" + std::to_string(index))] =
-        2 * layout.geometry.get_segment_bytes();
-  }
-  OwnDeclaration(get_member(0).port, layout).declare_writes(pending_bytes);
-  std::atomic<std::uint64_t> idle_count = 0;
-  const PeerDeclarations declarations(get_member(1).port, layout, idle_count);
-  // The shared word's filter matches at least 1% of all tenants.
-  std::uint64_t charged_bytes = 0;
-  for (int index = 0; index < 10'000; ++index)
-    charged_bytes += declarations.sum_bytes(hash_tenant(layout, std::to_string(index)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(charged_bytes, 0), "charged_bytes");
 }
 
 }  // namespace

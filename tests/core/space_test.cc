@@ -180,35 +180,25 @@ TEST_F(SpaceTest, AQuotaLimitsEachTenantsShareOfTheIndex) {
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
   for (const char* tenant : {"first", "second", "third", "fourth"}) {
-    // The sampling error is below 3%.
-    EXPECT_NEAR(fill_pool(session, tenant, "key", 8), 1.125 * kShare, 0.2 * kShare) << tenant;
+    EXPECT_EQ(fill_pool(session, tenant, "key", 8), kShare * 9 / 8) << tenant;
     EXPECT_THAT(last_refusal_, testing::HasSubstr("whose quota is 25%"));
   }
   EXPECT_THAT(session.put({"first", "key0"}, to_bytes("replaced")), IsOk());
 }
 
-// A refusal shows that the key before it has triggered a sample.
-TEST_F(SpaceTest, ATenantCannotExceedTheIndexQuotaByAvoidingKeys) {
+TEST_F(SpaceTest, NoKeyEscapesTheIndexQuota) {
   create_rack({.application_count = 0, .index_capacity = 4000, .tenant_quota_percent = 25});
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
-  const std::size_t count = fill_pool(session, "tenant", "key", 8);
-  const auto insert_key = [&](const std::string& name) {
-    return session.put({"tenant", name}, {}).has_value();
-  };
-  for (std::size_t index = 0; !insert_key("probe"); ++index)
-    get_or_throw(session.erase({"tenant", "key" + std::to_string(index)}));
-
+  fill_pool(session, "tenant", "key", 8);
+  get_or_throw(session.erase({"tenant", "key0"}));
   // Each candidate takes the last slot of the quota.
-  std::vector<std::string> names;
   for (int index = 0; index < 3000; ++index) {
     const std::string name = "candidate" + std::to_string(index);
-    std::ignore = session.erase({"tenant", "probe"});
-    if (insert_key(name) && insert_key("probe")) names.push_back(name);
-    std::ignore = session.erase({"tenant", name});
+    ASSERT_THAT(session.put({"tenant", name}, {}), IsOk());
+    ASSERT_THAT(session.put({"tenant", "probe"}, {}), FailsWith(ErrorCode::full));
+    get_or_throw(session.erase({"tenant", name}));
   }
-  ASSERT_GT(names.size(), count);
-  EXPECT_LT(std::ranges::count_if(names, insert_key), count / 2);
 }
 
 TEST_F(SpaceTest, TheIndexQuotaCoversEveryKindOfWriteUntilKeysAreErased) {

@@ -1,4 +1,4 @@
-"""Simultaneous atomic publishes that each span several tenants can exceed a quota."""
+"""Simultaneous atomic publishes that each span several tenants share each quota."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor

@@ -359,12 +359,13 @@ Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
     return is_value ? std::pair(occupancy.count_usable(), empty_count)
                     : std::pair(empty_count, occupancy.count_usable());
   };
-  const std::optional<std::size_t> planned = quota_.find_planned_bucket(probe);
+  const std::optional<std::size_t> planned =
+      insert_plan_ ? insert_plan_->find_bucket(probe.hash) : std::nullopt;
   const bool follows_plan = planned && (*planned == 1 ? second : first).count_usable() != 0;
   const bool takes_second = follows_plan ? *planned == 1 : get_rank(second) > get_rank(first);
   const BucketOccupancy& bucket = takes_second ? second : first;
 
-  const bool is_admitted = !is_value || quota_.admit_insert(probe, attempt.commit->object);
+  const bool is_admitted = attempt.commit->may_insert;
   if (!is_admitted || bucket.count_usable() == 0) {
     if (is_key_lost(attempt)) return Outcome::lost;
     return is_admitted ? Outcome::index_full : Outcome::over_quota;

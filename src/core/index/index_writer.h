@@ -8,7 +8,7 @@
 #include "core/base/runtime.h"
 #include "core/index/bucket_check.h"
 #include "core/index/damage_reporter.h"
-#include "core/index/index_quota.h"
+#include "core/index/insert_plan.h"
 #include "core/index/object_reader.h"
 #include "core/index/scratch.h"
 #include "core/index/section_budget.h"
@@ -33,7 +33,7 @@ struct Commit {
     lost,
     not_found,
     index_full,
-    // By IndexQuota's latest sample.
+    // The key is absent, and `may_insert` is false.
     over_quota,
     // The port was detached during the commit.
     unknown,
@@ -47,6 +47,8 @@ struct Commit {
   // whatever its outcome, or empty.
   Outcome outcome = Outcome::retry;
   Slot unlinked;
+  // False if the tenant is at its quota of keys.
+  bool may_insert = true;
 };
 
 // Call it inside a read section. Any outcome but `committed` is valid only if `is_attached`
@@ -54,13 +56,13 @@ struct Commit {
 class IndexWriter {
  public:
   IndexWriter(Port& port, const Layout& layout, Runtime& runtime, bool supersedes_writes,
-              const DamageReporter& damage, IndexQuota& quota)
+              const DamageReporter& damage, const std::optional<InsertPlan>& insert_plan)
       : port_(port),
         layout_(layout),
         runtime_(runtime),
         supersedes_writes_(supersedes_writes),
         damage_(damage),
-        quota_(quota),
+        insert_plan_(insert_plan),
         transaction_(port, layout, runtime),
         budget_(port, layout, runtime) {}
 
@@ -152,7 +154,8 @@ class IndexWriter {
   Runtime& runtime_;
   bool supersedes_writes_;
   const DamageReporter& damage_;
-  IndexQuota& quota_;
+  // An import may set it before the first commit.
+  const std::optional<InsertPlan>& insert_plan_;
   Transaction transaction_;
   SectionBudget budget_;
 

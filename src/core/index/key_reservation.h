@@ -10,7 +10,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "core/index/tenant_hashes.h"
+#include "core/index/slot.h"
 #include "core/membership/signal_board.h"
 
 namespace rackpool {

@@ -87,6 +87,14 @@ class Slot {
   std::uint64_t word_ = 0;
 };
 
+[[nodiscard]] inline bool holds_value(const Layout& layout, Slot slot) {
+  return slot.is_committed() && slot.get_kind() == ObjectKind::value && slot.is_in_bounds(layout);
+}
+
+[[nodiscard]] inline std::uint64_t hash_tenant(const Layout& layout, std::string_view tenant) {
+  return hash_text(tenant, layout.parameters.hash_seed);
+}
+
 inline constexpr std::size_t kPairSlotCount = 2 * kWordsPerLine;
 using BucketWords = std::span<const std::uint64_t, kWordsPerLine>;
 using PairWords = std::span<const std::uint64_t, kPairSlotCount>;
@@ -125,6 +133,8 @@ class KeyHasher {
     }
     return hash_text(key.name, tenant_hash_);
   }
+  // Of the last key. For values, it equals `hash_tenant`.
+  [[nodiscard]] std::uint64_t get_tenant_hash() const { return tenant_hash_; }
 
  private:
   std::uint64_t seed_;
@@ -153,6 +163,9 @@ struct Probe {
   }
   [[nodiscard]] ObjectKind get_kind() const {
     return ObjectKind{static_cast<std::uint8_t>(tag & 1)};
+  }
+  [[nodiscard]] bool has_same_key(const Probe& other) const {
+    return hash == other.hash && key.tenant == other.key.tenant && key.name == other.key.name;
   }
 
   Key key;

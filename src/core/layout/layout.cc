@@ -6,6 +6,7 @@
 
 #include "core/base/errors.h"
 #include "core/layout/cleaning_reserve.h"
+#include "core/layout/tenant_format.h"
 
 namespace rackpool {
 namespace {
@@ -21,6 +22,10 @@ constexpr std::uint64_t kMaxLockCapacity = std::uint64_t{1} << 24;
 // With two choices of buckets of 8 slots, the first refusal comes at about 5 keys per bucket, even
 // at a billion keys.
 constexpr std::uint64_t kKeysPerBucket = 4;
+
+// Tenants beyond the table's entries are counted approximately; see core/quota/tenant_table.h.
+constexpr std::uint64_t kKeysPerTenantBucket = 256;
+constexpr std::uint64_t kMaxTenantBucketCount = 1024;
 
 static_assert(sizeof(PoolParameters) <= sizeof(Geometry::parameters));
 
@@ -137,6 +142,9 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
       2 * geometry.segment_count *
       std::max<std::uint64_t>(2, geometry.get_segment_bytes() / kMebibyte);
   layout.load_history = reserve_bytes(kLineBytes + layout.load_history_entry_count * kWordBytes);
+  layout.tenant_bucket_count = std::clamp<std::uint64_t>(
+      parameters.index_capacity / kKeysPerTenantBucket, 2, kMaxTenantBucketCount);
+  layout.tenants = reserve_bytes(layout.tenant_bucket_count * kTenantBucketBytes);
   layout.locks = reserve_buckets(parameters.lock_capacity);
   layout.load_locks = reserve_buckets(parameters.lock_capacity);
   layout.load_progress = reserve_bytes(layout.load_locks.bucket_count * kLineBytes);
@@ -221,10 +229,13 @@ std::vector<WordFill> Layout::list_initial_fills() const {
   const auto make_fill = [](PoolOffset begin, PoolOffset end, std::uint64_t word) {
     return WordFill{begin, end - begin, [word](PoolOffset) { return word; }};
   };
+  const PoolOffset recount_word = get_signal_offset(Signal::tenant_recount);
   // The first descriptor has the change counts, a line of followers, and the overwrite stripes.
   return {
       {index.offset, index.empty_word == 0 ? 0 : index.bucket_count * kLineBytes,
        [buckets = index](PoolOffset slot) { return buckets.get_empty_word(slot); }},
+      {tenants, tenant_bucket_count * kTenantBucketBytes, tenant_format::get_unused_word},
+      make_fill(recount_word, recount_word + kWordBytes, RecountWord{}.encode()),
       make_fill(pin_hosts, transactions, kNoPinHostWord),
       make_fill(transactions, transactions + kLineBytes, kMinChangeCount),
       make_fill(transactions + 2 * kLineBytes, transactions + kTransactionBytes, kMinChangeCount),

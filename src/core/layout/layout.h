@@ -67,6 +67,8 @@ enum class Signal : std::uint64_t {
   lock_loss,
   // No counter: the word of core/index/key_reservation.h.
   key_reservation,
+  // No counter: the RecountWord of core/layout/tenant_format.h.
+  tenant_recount,
   count,
 };
 
@@ -152,6 +154,9 @@ struct Layout {
   // The eviction policy's record of recent loads: a line for its clock, and then its entries.
   PoolOffset load_history;
   std::uint64_t load_history_entry_count;
+  // The buckets of core/layout/tenant_format.h.
+  PoolOffset tenants;
+  std::uint64_t tenant_bucket_count;
   BucketArray locks;
   // Two words for each word of `locks`.
   PoolOffset lock_grants;

@@ -51,8 +51,7 @@ struct NodeRecord {
   std::uint64_t takeover_epoch;
   // The node's latest epoch, encoded as a lease. It only makes a silent node expire sooner.
   std::uint64_t heartbeat;
-  // See core/reclamation/write_declarations.h.
-  std::array<std::uint64_t, 3> pending_writes;
+  std::array<std::uint64_t, 3> unused;
   // For display only.
   std::uint64_t page_hit_count;
   std::uint64_t page_miss_count;

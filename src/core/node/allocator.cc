@@ -11,7 +11,7 @@ constexpr std::uint64_t kMaxEstimateReuseCount = 15;
 // The timeout covers the closing of other nodes' idle segments, their cleaning and a grace period.
 Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
                      SignalBoard& signals, SegmentTable& table, Heap& heap, PageUsage& page_usage,
-                     ByteQuota& quota, SharedCounters& counters)
+                     SharedCounters& counters)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
@@ -20,7 +20,6 @@ Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Members
       table_(table),
       heap_(heap),
       page_usage_(page_usage),
-      quota_(quota),
       counters_(counters),
       no_progress_timeout_(6 * get_sealing_interval(layout) +
                            (layout.parameters.incoherence_bound + 16) *
@@ -31,9 +30,6 @@ Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Members
           kMaxEstimateReuseCount)) {}
 
 Status Allocator::add_draft(const AllocationRequest& request) {
-  ByteQuota::Writer writer(quota_, /*reserved_bytes=*/request.bytes);
-  RACKPOOL_TRY(
-      charge_quota({request.tenant, request.bytes, request.bytes, !request.may_wait}, writer));
   Duration wait_duration{};
   RACKPOOL_TRY(ensure_capacity(request, wait_duration));
   const std::uint64_t other_bytes = draft_bytes_.fetch_add(request.bytes);
@@ -43,7 +39,7 @@ Status Allocator::add_draft(const AllocationRequest& request) {
   }
   remove_draft(request.bytes);
   if (!port_.is_attached()) return make_fenced_error(port_.get_incarnation());
-  return refuse_allocation(request, Shortage::value_limit);
+  return refuse_allocation(request.bytes);
 }
 
 Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_duration) {
@@ -71,14 +67,14 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
     const bool awaits_cleaning = is_value && shortage <= Shortage::needs_compaction;
     signals_.raise_with_next_poll(Signal::pressure);
     if (awaits_cleaning) signals_.raise_with_next_poll(Signal::value_priority);
-    if (!request.may_wait) return refuse_allocation(request, shortage);
+    if (!request.may_wait) return refuse_allocation(request.bytes);
     if (!is_value && !stall_budget_.charge_wait(locked_time, wait_duration,
                                                 membership_.is_grace_period_stalled())) {
-      return refuse_allocation(request, shortage);
+      return refuse_allocation(request.bytes);
     }
     if (!pressure) {
       if (!awaits_cleaning && repeats_refusal(request.kind, shortage))
-        return refuse_allocation(request, shortage);
+        return refuse_allocation(request.bytes);
       pressure.emplace(signals_, Signal::pressure);
       callbacks_.request_sealing();
     }
@@ -88,7 +84,7 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
     if (wait_duration >= total_timeout || no_progress_duration >= no_progress_timeout_) {
       last_refusal_ = {request.kind, shortage, membership_.get_sections().get_node_epoch(),
                        signals_.load_value(Signal::reclamation)};
-      return refuse_allocation(request, shortage);
+      return refuse_allocation(request.bytes);
     }
     lock.unlock();
     // The first waiter leaves its processor to the cleaning job.
@@ -200,35 +196,32 @@ bool Allocator::repeats_refusal(ObjectKind kind, Shortage shortage) {
           last_refusal_->reclamation_count == signals_.load_value(Signal::reclamation));
 }
 
-tl::unexpected<Error> Allocator::refuse_charge(const ByteQuota::Charge& charge) {
-  is_fragmented_ = estimate_space(runtime_.get_random()).is_fragmented(charge.max_block_bytes);
+tl::unexpected<Error> Allocator::refuse_over_quota(std::string_view tenant,
+                                                   std::uint64_t block_bytes) {
+  is_fragmented_ = estimate_space(runtime_.get_random()).is_fragmented(block_bytes);
   if (!port_.is_attached()) return make_fenced_error(port_.get_incarnation());
-  return refuse_allocation({ObjectKind::value, charge.max_block_bytes, charge.tenant},
-                           Shortage::tenant_quota);
+  return refuse_allocation(
+      block_bytes, concatenate("the pool is full for tenant '", tenant, "', whose quota is ",
+                               layout_.parameters.tenant_quota_percent,
+                               "%, including the unused tails of its segments"));
 }
 
-tl::unexpected<Error> Allocator::refuse_allocation(const AllocationRequest& request,
-                                                   Shortage shortage) {
+tl::unexpected<Error> Allocator::refuse_allocation(std::uint64_t block_bytes,
+                                                   std::string_view reason) {
   RACKPOOL_EVENT(allocation_refused);
   counters_.refused_count.fetch_add(1, std::memory_order_relaxed);
   const std::string detail =
-      concatenate("no free space for a block of ", request.bytes, " bytes in a pool of ",
+      concatenate("no free space for a block of ", block_bytes, " bytes in a pool of ",
                   layout_.data_end - layout_.data_begin, " bytes");
   if (is_fragmented_) {
     const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
     return make_error(
         ErrorCode::full,
         concatenate("the pool is full for values of this size: ", detail, ", because a segment of ",
-                    segment_bytes, " bytes holds only ", segment_bytes / request.bytes,
+                    segment_bytes, " bytes holds only ", segment_bytes / block_bytes,
                     " of them; use smaller values or a larger segment size"));
   }
-  if (shortage != Shortage::tenant_quota) {
-    return make_error(ErrorCode::full, "the pool is full: " + detail);
-  }
-  return make_error(ErrorCode::full,
-                    concatenate("the pool is full for tenant '", request.tenant,
-                                "', whose quota is ", layout_.parameters.tenant_quota_percent,
-                                "%, including the unused tails of its segments: ", detail));
+  return make_error(ErrorCode::full, concatenate(reason, ": ", detail));
 }
 
 }  // namespace rackpool

@@ -9,7 +9,6 @@
 #include "core/membership/signal_board.h"
 #include "core/node/shared_counters.h"
 #include "core/node/stall_budget.h"
-#include "core/reclamation/byte_quota.h"
 #include "core/reclamation/space_estimate.h"
 
 namespace rackpool {
@@ -18,7 +17,6 @@ struct AllocationRequest {
   ObjectKind kind;
   // Of one block, or of several adjacent ones. At most a segment.
   std::uint64_t bytes;
-  std::string_view tenant;
   // False inside a read section, which would hold back the grace period that the wait depends on.
   bool may_wait;
   // As for Appender::try_append.
@@ -38,38 +36,28 @@ class Allocator {
 
   Allocator(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
             SignalBoard& signals, SegmentTable& table, Heap& heap, PageUsage& page_usage,
-            ByteQuota& quota, SharedCounters& counters);
+            SharedCounters& counters);
 
   // Must precede the first allocation.
   void connect(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
 
-  // Exempts this node's values from the quota on bytes, and lets them use part of the reserve.
-  void begin_import() {
-    quota_.disable();
-    is_importing_.store(true);
-  }
+  // Lets this node's values use part of the reserve.
+  void begin_import() { is_importing_.store(true); }
 
-  // Must precede the `append` of values. Fails with `full` or `fenced`.
-  [[nodiscard]] Status charge_quota(const ByteQuota::Charge& charge, ByteQuota::Writer& writer) {
-    if (writer.admit_write(charge)) [[likely]] {
-      return {};
-    }
-    return refuse_charge(charge);
-  }
+  // Returns the error for values of up to `block_bytes` that exceed the byte quota of `tenant`.
+  [[nodiscard]] tl::unexpected<Error> refuse_over_quota(std::string_view tenant,
+                                                        std::uint64_t block_bytes);
 
   // As Appender::try_append, but fails only with `full` or `fenced`. `wait_duration` sums the waits
   // of all appends that share one timeout.
   template <typename Write>
-  [[nodiscard]] Result<PoolOffset> append(Appender& appender, const AllocationRequest& request,
-                                          const Write& write, Duration& wait_duration) {
-    while (true) {
-      if (const auto offset = appender.try_append(request.kind, request.bytes,
-                                                  request.aligned_position, write)) [[likely]] {
-        return *offset;
-      }
+  [[nodiscard]] Status append(Appender& appender, const AllocationRequest& request,
+                              const Write& write, Duration& wait_duration) {
+    while (!appender.try_append(request.kind, request.bytes, request.aligned_position, write)) {
       // It repeats only if other sessions have filled the new segment, or it has become idle.
       RACKPOOL_TRY(ensure_capacity(request, wait_duration));
     }
+    return {};
   }
 
   // A draft has no block yet, since that would keep later objects from being sealed. Succeeds if
@@ -88,7 +76,6 @@ class Allocator {
     // Values are at their limit, but their segments have garbage.
     needs_compaction,
     value_limit,
-    tenant_quota,
   };
 
   // What the rack looked like when a wait last ended in a refusal.
@@ -114,8 +101,9 @@ class Allocator {
   Shortage check_limits(const AllocationRequest& request, const SpaceEstimate& estimate,
                         int needed_count);
   bool repeats_refusal(ObjectKind kind, Shortage shortage);
-  tl::unexpected<Error> refuse_charge(const ByteQuota::Charge& charge);
-  tl::unexpected<Error> refuse_allocation(const AllocationRequest& request, Shortage shortage);
+  // `reason` starts the message, unless the size of the block is the cause.
+  tl::unexpected<Error> refuse_allocation(std::uint64_t block_bytes,
+                                          std::string_view reason = "the pool is full");
 
   Port& port_;
   const Layout& layout_;
@@ -125,7 +113,6 @@ class Allocator {
   SegmentTable& table_;
   Heap& heap_;
   PageUsage& page_usage_;
-  ByteQuota& quota_;
   SharedCounters& counters_;
   Callbacks callbacks_;
   // How long an allocation waits after the last sign that memory may become free.

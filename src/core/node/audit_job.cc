@@ -62,7 +62,8 @@ Duration AuditJob::run_step() {
       (quarantine_time_ && runtime_.get_time() >= *quarantine_time_)) {
     take_over_segments();
   }
-  const Duration delay = continue_audit();
+  const Duration audit_delay = continue_audit();
+  const Duration delay = std::min(audit_delay, callbacks_.continue_recount());
   return quarantine_time_ ? std::min(delay, layout_.parameters.renew_deadline) : delay;
 }
 

@@ -1,5 +1,6 @@
-// The thread that returns the segments of revoked incarnations, and damaged ones, to normal use.
-// Only allocations may wait for it. It starts only once a node has failed or something is damaged.
+// The thread that returns the segments of revoked incarnations, and damaged ones, to normal use,
+// and recounts the tenants' usage. Only allocations may wait for it. It starts only once it has
+// work.
 #pragma once
 
 #include "core/base/worker.h"
@@ -18,6 +19,8 @@ class AuditJob {
     // This node has taken over a segment that still needs a grace period.
     std::function<void(const Segment&)> on_segment_retired;
     std::function<void(const BoundDestination&)> on_cleaning_interrupted;
+    // As TenantRecount::run_step.
+    std::function<Duration()> continue_recount;
   };
 
   AuditJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
@@ -31,7 +34,7 @@ class AuditJob {
 
   // Thread-safe. `segments` also repairs malformed permission words.
   void request_work(PendingRecoveryWork pending_work);
-  // Thread-safe. The segment table has unscanned segments.
+  // Thread-safe. The segment table has unscanned segments, or a recount may be due.
   void wake();
   // Whether the last `wake` met the process's thread limit, and must be repeated.
   [[nodiscard]] bool lacks_thread() const { return lacks_thread_; }

@@ -121,8 +121,8 @@ class Acquisition {
     LockQueue::Waiter waiter(member_.lock_queue, state_.name_hash);
     Poller poller(member_, waiter, reservation);
     const std::stop_callback on_stop(stop_token, [&] { waiter.get_event().notify_all(); });
-    RetryLimit limit(member_, sections);
-    ContentionLimit contention_limit(member_);
+    RetryLimit limit(member_.runtime, member_.layout, sections);
+    ContentionLimit contention_limit(member_.runtime, member_.layout);
     while (true) {
       const std::uint32_t ticket = waiter.get_event().get_ticket();
       const bool is_first = waiter.is_first();

@@ -31,6 +31,7 @@ Member::Member(Attachment attachment, MemberResources resources, const Layout& p
       damage(port,
              [this](PoolOffset offset, std::uint64_t size, std::string message) {
                counters->damage_count.fetch_add(1, std::memory_order_relaxed);
+               tenant_accounts.record_damage();
                if (!on_event) return;
                on_event({NodeEvent::Kind::damage_detected, get_id(), port.get_incarnation(),
                          std::move(message), to_integer(offset), size});
@@ -40,16 +41,19 @@ Member::Member(Attachment attachment, MemberResources resources, const Layout& p
       segments(port, layout, runtime),
       heap(port, layout, segments, membership.get_sections(), [this] { sealing.wake(); }),
       page_usage(port, layout, runtime, membership.get_sections()),
+      tenant_accounts(port, layout, runtime, tenants, segments, membership.get_sections(),
+                      [this] { sealing.wake(); }),
+      tenant_recount(port, layout, runtime, tenants, membership.get_sections(), damage,
+                     get_sealing_interval(layout)),
       stamps(std::move(resources.stamps)),
       locks(port, layout, layout.locks),
       load_locks(port, layout, layout.load_locks),
       lock_queue(runtime),
-      allocator(port, layout, runtime, membership, signals, segments, heap, page_usage, byte_quota,
-                *counters),
+      allocator(port, layout, runtime, membership, signals, segments, heap, page_usage, *counters),
       cleaning(port, layout, runtime, membership, segments, page_usage, damage, *counters),
-      sealing(port, layout, runtime, signals, heap, *counters),
+      sealing(port, layout, runtime, signals, heap, tenant_accounts, *counters),
       audit(port, layout, runtime, segments, membership.get_sections(), signals, damage),
-      recovery(port, layout, runtime, segments, membership.get_sections()),
+      recovery(port, layout, runtime, segments, tenants, membership.get_sections()),
       logs_fences_(settings.options.logs_fences),
       fence_log_(port, layout) {
   constexpr std::size_t kMaxRenewalOperationCount = 32;
@@ -70,6 +74,7 @@ void Member::start(std::function<void(const char* reason)> on_detached,
       .on_segments_due = enqueue_segments,
       .on_segment_retired = [this](const Segment& segment) { cleaning.add_retired(segment); },
       .on_cleaning_interrupted = std::bind_front(&CleaningJob::add_bound_destination, &cleaning),
+      .continue_recount = [this] { return tenant_recount.run_step(membership.is_ticker()); },
   });
   membership.start({
       .on_renewal =
@@ -111,6 +116,15 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
   std::copy_n(renewal_operations_.begin(), renewal.size(), renewal.begin());
   if (segments.has_unscanned() || audit.lacks_thread()) audit.wake();
   if (signals.get_increase(Signal::pressure) != 0) sealing.handle_pressure();
+  handle_recount_word(RecountWord::decode(signals.get_value(Signal::tenant_recount)));
+}
+
+// Only the node that advances the epoch begins a recount.
+void Member::handle_recount_word(RecountWord word) {
+  tenant_accounts.observe_recount_word(word);
+  const bool is_settled = word.counter == Incarnation::none && word.need == RecountNeed::none;
+  if (is_settled || !membership.is_ticker()) return handled_recount_word_.reset();
+  if (std::exchange(handled_recount_word_, word.encode()) != word.encode()) audit.wake();
 }
 
 void Member::handle_fences(std::span<const ExpiredLease> leases) {
@@ -143,7 +157,8 @@ void Member::leave() {
     const PendingRecoveryWork pending_work =
         std::max(audit.get_pending_work(), cleaning.finish_cleaning());
     heap.run_exclusively([&](bool is_settled) {
-      if (is_settled) RecoveryState(port, layout).record_departure(pending_work);
+      if (is_settled && tenant_accounts.close_accounts())
+        RecoveryState(port, layout).record_departure(pending_work);
       membership.stop();
       const Incarnation incarnation = port.get_incarnation();
       port.store_word(membership.get_record_offset() + offsetof(NodeRecord, departed_incarnation),

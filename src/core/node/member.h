@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "core/index/damage_reporter.h"
-#include "core/index/index_quota.h"
+#include "core/index/insert_plan.h"
 #include "core/index/stamp_table.h"
 #include "core/locks/load_monitor.h"
 #include "core/locks/lock_queue.h"
@@ -20,6 +20,8 @@
 #include "core/node/recovery_job.h"
 #include "core/node/sealing_job.h"
 #include "core/node/tuning.h"
+#include "core/quota/tenant_accounts.h"
+#include "core/quota/tenant_recount.h"
 #include "rackpool/node.h"
 
 namespace rackpool {
@@ -83,8 +85,12 @@ struct Member {
   SegmentTable segments;
   Heap heap;
   PageUsage page_usage;
-  IndexQuota index_quota{port, layout};
-  ByteQuota byte_quota{port, layout, runtime, segments};
+  TenantTable tenants{port, layout};
+  TenantAccounts tenant_accounts;
+  // The audit job's thread only.
+  TenantRecount tenant_recount;
+  // Set by an import before its first write.
+  std::optional<InsertPlan> insert_plan;
   StampTable stamps;
   LockTable locks;
   LockRecovery lock_recovery{port, layout, membership};
@@ -102,6 +108,7 @@ struct Member {
  private:
   // Executes the agent's `renewal`, in one round trip with the signals and the statistics.
   void execute_renewal(std::span<WordOperation> renewal);
+  void handle_recount_word(RecountWord word);
   void handle_fences(std::span<const ExpiredLease> leases);
 
   // A node either reads the fence log or writes it.
@@ -110,6 +117,8 @@ struct Member {
   // Agent thread only.
   std::vector<WordOperation> renewal_operations_;
   TimePoint statistics_time_{};
+  // The recount word for which the agent has last woken the audit job.
+  std::optional<std::uint64_t> handled_recount_word_;
 };
 
 }  // namespace rackpool

@@ -5,11 +5,12 @@
 namespace rackpool {
 
 RecoveryJob::RecoveryJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
-                         SectionTable& sections)
+                         TenantTable& tenants, SectionTable& sections)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
       table_(table),
+      tenants_(tenants),
       sections_(sections, sections.claim_slot()),
       worker_(runtime) {}
 
@@ -45,6 +46,8 @@ void RecoveryJob::roll_back_incarnations() {
     TransactionTable(port_, layout_).recover_transactions();
   }
   clear_tentative_slots(port_, layout_, sections_, segments);
+  // The revoked nodes may have had unflushed changes.
+  if (!RACKPOOL_MUTANT(skip_recount_after_fence)) tenants_.request_recount(RecountNeed::immediate);
 
   if (state.record_progress(PendingRecoveryWork::unknown, PendingRecoveryWork::segments)) {
     callbacks_.on_work_pending(PendingRecoveryWork::unknown);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/base/worker.h"
+#include "core/quota/tenant_table.h"
 #include "core/recovery/rollback.h"
 
 namespace rackpool {
@@ -17,7 +18,7 @@ class RecoveryJob {
   };
 
   RecoveryJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
-              SectionTable& sections);
+              TenantTable& tenants, SectionTable& sections);
 
   void start(Callbacks callbacks);
   void stop() { worker_.stop(); }
@@ -32,6 +33,7 @@ class RecoveryJob {
   const Layout& layout_;
   Runtime& runtime_;
   SegmentTable& table_;
+  TenantTable& tenants_;
   SectionStack sections_;
   Callbacks callbacks_;
   std::atomic<bool> is_requested_{false};

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "core/base/errors.h"
-#include "core/node/member.h"
+#include "core/layout/layout.h"
+#include "core/membership/section_table.h"
 
 namespace rackpool {
 
@@ -10,7 +11,8 @@ namespace rackpool {
 // references cannot be renewed, so only there do the retries have a timeout.
 class RetryLimit {
  public:
-  RetryLimit(const Member& member, SectionStack& sections) : member_(member), sections_(sections) {}
+  RetryLimit(Runtime& runtime, const Layout& layout, SectionStack& sections)
+      : runtime_(runtime), layout_(layout), sections_(sections) {}
 
   [[nodiscard]] static Duration get_timeout(const Layout& layout) {
     return layout.parameters.renew_deadline / 8;
@@ -25,13 +27,14 @@ class RetryLimit {
   // Call it between two attempts. The timeout counts from the first call.
   [[nodiscard]] bool allows_retry() {
     if (sections_.try_renew()) return true;
-    const TimePoint now = member_.runtime.get_time();
-    deadline_ = std::min(deadline_, now + get_timeout(member_.layout));
+    const TimePoint now = runtime_.get_time();
+    deadline_ = std::min(deadline_, now + get_timeout(layout_));
     return now < deadline_;
   }
 
  private:
-  const Member& member_;
+  Runtime& runtime_;
+  const Layout& layout_;
   SectionStack& sections_;
   TimePoint deadline_ = TimePoint::max();
 };
@@ -40,18 +43,19 @@ class RetryLimit {
 // may be free, but a slow node loses each race against a node that keeps acquiring it.
 class ContentionLimit {
  public:
-  explicit ContentionLimit(const Member& member) : member_(member) {}
+  ContentionLimit(Runtime& runtime, const Layout& layout) : runtime_(runtime), layout_(layout) {}
 
   // Call it after each such attempt.
   [[nodiscard]] bool allows_retry() {
     constexpr int kMinAttemptCount = 8;
-    const TimePoint now = member_.runtime.get_time();
-    deadline_ = std::min(deadline_, now + RetryLimit::get_timeout(member_.layout));
+    const TimePoint now = runtime_.get_time();
+    deadline_ = std::min(deadline_, now + RetryLimit::get_timeout(layout_));
     return ++attempt_count_ < kMinAttemptCount || now < deadline_;
   }
 
  private:
-  const Member& member_;
+  Runtime& runtime_;
+  const Layout& layout_;
   int attempt_count_ = 0;
   TimePoint deadline_ = TimePoint::max();
 };

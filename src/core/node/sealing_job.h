@@ -1,22 +1,23 @@
-// The thread that takes saved objects out of the node's fault box. It sleeps while the node neither
-// writes nor unlinks.
+// The thread that takes saved objects out of the node's fault box, and reports its garbage and its
+// tenants' usage. It sleeps while the node neither writes nor unlinks.
 #pragma once
 
 #include "core/base/worker.h"
 #include "core/heap/heap.h"
 #include "core/membership/signal_board.h"
 #include "core/node/shared_counters.h"
+#include "core/quota/tenant_accounts.h"
 
 namespace rackpool {
 
 class SealingJob {
  public:
   SealingJob(Port& port, const Layout& layout, Runtime& runtime, const SignalBoard& signals,
-             Heap& heap, SharedCounters& counters);
+             Heap& heap, TenantAccounts& accounts, SharedCounters& counters);
 
   void start(DueSegmentHandler on_segments_due);
   void stop() { worker_.stop(); }
-  // Thread-safe. The heap needs sealing.
+  // Thread-safe. The heap needs sealing, or the accounts a flush.
   void wake() { worker_.wake(); }
   // Thread-safe. Seals without waiting for the end of the interval, which reports the garbage.
   void request_sealing();
@@ -35,6 +36,7 @@ class SealingJob {
   Runtime& runtime_;
   const SignalBoard& signals_;
   Heap& heap_;
+  TenantAccounts& accounts_;
   SharedCounters& counters_;
   const Duration max_idle_timeout_;
   DueSegmentHandler on_segments_due_;

@@ -164,10 +164,9 @@ Status Session::scan(const ScanOptions& options,
 
 Result<Draft> Session::allocate(Key key, std::size_t value_size) {
   RACKPOOL_TRY(check_attached());
-  RACKPOOL_ASSIGN(request, state_->get_writer().make_request(ObjectKind::value, key, value_size));
-  RACKPOOL_TRY(state_->get_member().allocator.add_draft(request));
+  RACKPOOL_ASSIGN(block_bytes, state_->get_writer().add_draft(key, value_size));
   return Draft(
-      std::make_unique<detail::DraftState>(state_->share_member(), key, request.bytes, value_size));
+      std::make_unique<detail::DraftState>(state_->share_member(), key, block_bytes, value_size));
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): publishing consumes the draft.
@@ -183,7 +182,7 @@ Result<Version> Session::publish(Draft draft, std::optional<Version> expected) {
 
 Result<Version> Session::put(Key key, Bytes value, std::optional<Version> expected) {
   RACKPOOL_TRY(state_->check_process());
-  return state_->get_writer().put(ObjectKind::value, key, value, expected);
+  return state_->get_writer().put_value(key, value, expected);
 }
 
 Status Session::put_batch(std::span<Write> writes) {
@@ -198,7 +197,7 @@ Status Session::put_atomic(std::span<Write> writes) {
 
 Status Session::erase(Key key, std::optional<Version> expected) {
   RACKPOOL_TRY(state_->check_process());
-  return state_->get_writer().erase(ObjectKind::value, key, expected);
+  return state_->get_writer().erase_value(key, expected);
 }
 
 bool detail::Access::is_direct(Session& session) {

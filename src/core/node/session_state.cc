@@ -96,7 +96,7 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
   RACKPOOL_EVENT(lookup_deferred);
   if (!found.empty() && lookups.size() > 1) sections_.retain_references();
   const SectionStack::PacedCall call(sections_, /*max_pause=*/{});
-  RetryLimit limit(*member_, sections_);
+  RetryLimit limit(member_->runtime, member_->layout, sections_);
   for (std::size_t index = 0; index < lookups.size(); ++index) {
     for (bool is_deferred = has_error(lookups[index].result, ErrorCode::timeout); is_deferred;
          is_deferred = reader_.take_deferral()) {
@@ -159,8 +159,9 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
   const int first_paused_pass =
       sections_.retains_references() && member_->port.has_network_latency() ? 1 : 3;
   const TransactionTable transactions(member_->port, member_->layout);
-  RetryLimit limit(*member_, sections_);
-  BatchValidator validator(member_->port, member_->layout, member_->runtime, lookups, reader_.get_trace());
+  RetryLimit limit(member_->runtime, member_->layout, sections_);
+  BatchValidator validator(member_->port, member_->layout, member_->runtime, lookups,
+                           reader_.get_trace());
   const SectionTable& section_table = member_->membership.get_sections();
   TransactionPause pause(member_->port, member_->layout, section_table);
   Epoch pass_epoch = sections_.get_epoch();
@@ -199,7 +200,7 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
 
 void Access::begin_import(Session& session) {
   Member& member = get_state(session).get_member();
-  member.index_quota.disable();
+  member.tenant_accounts.disable_limits();
   member.allocator.begin_import();
 }
 

@@ -36,7 +36,7 @@ Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess acc
       }
     } else if (has_error(lookup.result, ErrorCode::corrupt)) {
       RACKPOOL_EVENT(damaged_page_erased);
-      static_cast<void>(state.get_writer().erase(ObjectKind::page, lookup.key));
+      static_cast<void>(state.get_writer().erase_page(lookup.key));
       lookup.result = make_error(ErrorCode::not_found);
     } else if (!has_error(lookup.result, ErrorCode::not_found)) {
       return tl::unexpected(lookup.result.error());
@@ -71,7 +71,7 @@ Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
   if (is_present) return false;
   std::optional<SectionGuard> section;
   if (RACKPOOL_MUTANT(insert_page_inside_section)) section.emplace(state.get_sections());
-  Result<Version> version = state.get_writer().put(ObjectKind::page, key, page, kAbsent, may_wait);
+  Result<Version> version = state.get_writer().insert_page(key, page, may_wait);
   if (has_error(version, ErrorCode::conflict)) return false;
   // A second insert of the same bytes is harmless, so the caller need not know the outcome.
   if (has_error(version, ErrorCode::outcome_unknown)) version.error().code = ErrorCode::fenced;
@@ -87,7 +87,7 @@ Result<bool> contains_page(Session& session, Key key) {
 
 Status erase_page(Session& session, Key key) {
   RACKPOOL_TRY(Access::get_state(session).check_process());
-  return Access::get_state(session).get_writer().erase(ObjectKind::page, key);
+  return Access::get_state(session).get_writer().erase_page(key);
 }
 
 Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, Duration duration) {

@@ -37,7 +37,7 @@ Result<LockTable::Attempt> attempt_lock(Session& session, Key key) {
   member.port.register_thread();
   const std::uint64_t name_hash = member.load_locks.hash_name(key);
   const Duration tick = member.layout.parameters.tick_interval;
-  ContentionLimit limit(member);
+  ContentionLimit limit(member.runtime, member.layout);
   for (Backoff backoff(member.runtime, tick / 32, tick / 2);; backoff.sleep()) {
     LockTable::Attempt attempt = member.load_locks.try_acquire(name_hash);
     RACKPOOL_TRY(member.check_attached());

@@ -44,15 +44,29 @@ Status zero_range(const PoolFile& file, std::uint64_t begin, std::uint64_t end) 
   return {};
 }
 
+// A cleaner's destination stays bound to its victim, or the pool could be left without a reserve.
+Status clear_segment_words(const PoolFile& file, const Layout& layout) {
+  constexpr std::size_t kVictimIndex = offsetof(SegmentWords, auxiliary) / kWordBytes;
+  const std::uint64_t segment_count = layout.geometry.segment_count;
+  std::vector<std::uint64_t> words(segment_count * kSegmentWordCount);
+  RACKPOOL_TRY(file.read_words(layout.segment_words, words));
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    if (index % kSegmentWordCount != kVictimIndex || words[index] > segment_count) words[index] = 0;
+  }
+  return file.write_words(layout.segment_words, words);
+}
+
 // The links, mailboxes, locks, transactions and pins belong to processes that are gone.
 Status clear_control_words(const PoolFile& file, const Layout& layout) {
   const PoolFileLayout positions(layout.geometry);
   RACKPOOL_TRY(zero_range(file, positions.shared_requests, positions.address_space));
   const PoolOffset damage_log = get_damage_log_offset(layout);
   for (const auto& [begin, end] : {std::pair(damage_log, damage_log + kWordBytes),
-                                   std::pair(layout.lock_grants, layout.index.offset)}) {
+                                   std::pair(layout.lock_grants, layout.segment_words),
+                                   std::pair(layout.segment_usage, layout.index.offset)}) {
     RACKPOOL_TRY(zero_range(file, positions.get_position(begin), positions.get_position(end)));
   }
+  RACKPOOL_TRY(clear_segment_words(file, layout));
   for (const WordFill& fill : layout.list_initial_fills()) {
     if (fill.offset == layout.index.offset) continue;
     std::vector<std::uint64_t> words(fill.bytes / kWordBytes);

@@ -88,22 +88,6 @@ bool SpaceEstimate::can_compact() const {
   });
 }
 
-double SpaceEstimate::estimate_quota_bytes() const {
-  const double count = static_cast<double>(sample_.size()) - pinned_count_;
-  // At least one segment is left for the other tenants.
-  const double quota_count =
-      std::min(count * layout_.parameters.tenant_quota_percent / 100, count - reserved_count_ - 1);
-  return static_cast<double>(std::max(scale_count(std::max(quota_count, 0.0)), std::uint64_t{1}) *
-                             segment_bytes_);
-}
-
-double SpaceEstimate::estimate_max_value_bytes() const {
-  // The segments of a partial sample lie in 64 groups, so its standard error is at most 1/16.
-  const double count = sample_.size() - pinned_count_ - get_spare_count() - value_garbage_count_ +
-                       (is_complete() ? 0 : sample_.size() / 8.0);
-  return static_cast<double>(scale_count(count * segment_bytes_));
-}
-
 double SpaceEstimate::estimate_tail_bytes() const {
   double bytes = 0;
   for (const SegmentState& state : sample_) {
@@ -164,8 +148,10 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
   // Values cannot be served from elsewhere. If they use the free segments up faster than grace
   // periods end, as beside a slow node, more segments must be on their way.
   const bool is_outrun = demand.is_for_values && free_count_ <= retired_count_ / 8;
+  // While a value waits, cleaners get the whole reserve as destinations.
   const double target_count =
-      std::max(target_count_, is_outrun ? std::min(retired_count_ * 2, sample_.size() / 4.0) : 0);
+      std::max({target_count_, is_outrun ? std::min(retired_count_ * 2, sample_.size() / 4.0) : 0,
+                demand.is_for_values && demand.is_waiting ? reserved_count_ : 0});
   if (available_count < target_count && share >= kCheapGarbageShare) return {sparsest};
 
   // Where values leave little space, keeping the target free would evict every page.

@@ -68,11 +68,10 @@ class SpaceEstimate {
   [[nodiscard]] std::uint64_t estimate_page_segment_count() const {
     return scale_count(page_count_);
   }
+  [[nodiscard]] std::uint64_t estimate_pinned_segment_count() const {
+    return scale_count(pinned_count_);
+  }
   [[nodiscard]] std::uint64_t estimate_bytes_for_values() const;
-  // The bytes that the values of one tenant may have.
-  [[nodiscard]] double estimate_quota_bytes() const;
-  // An upper bound on the bytes of all values, with the unused tails of their segments.
-  [[nodiscard]] double estimate_max_value_bytes() const;
   // The unused bytes of closed value segments. An open one has values past its sealed prefix.
   [[nodiscard]] double estimate_tail_bytes() const;
   // Whether the tails of value segments that are shorter than `block_bytes` together exceed the

@@ -1,8 +1,12 @@
 #include "simulator/rack/healthy_phase.h"
 
-#include "core/index/slot.h"
+#include <map>
+
+#include "core/index/object_format.h"
 #include "core/layout/cleaning_reserve.h"
+#include "core/layout/tenant_format.h"
 #include "core/page_cache/page_pins.h"
+#include "core/quota/tenant_usage.h"
 #include "simulator/rack/client.h"
 
 namespace rackpool::simulation {
@@ -24,6 +28,8 @@ class HealthyPhase {
     wait_for_segments("sealing", "is idle but writable",
                       [](const Permission& permission) { return !permission.is_writable; });
     world_.check_consistency();
+    // A value whose header is damaged counts until a node notices that.
+    if (!world_.configuration.has_damage()) wait_for_exact_counts();
     run_client(draw_node(), [&](Client& client) { put_into_garbage(client); });
 
     run_client(draw_node(), [&](Client& client) { erase_everything(client); });
@@ -227,6 +233,59 @@ class HealthyPhase {
           "leak", [&] { return concatenate("transaction descriptor ", index, " is not free"); });
     }
     RACKPOOL_COUNT_CASE("leak.empty_pool");
+    wait_for_exact_counts();
+  }
+
+  // Returns the usage of each tenant that has values.
+  [[nodiscard]] std::map<TenantId, TenantUsage> count_linked_values() const {
+    const Layout& layout = world_.layout;
+    std::map<TenantId, TenantUsage> usages;
+    for (PoolOffset offset = layout.index.offset; offset < layout.index.get_end_offset();
+         offset = offset + kWordBytes) {
+      const Slot slot(load_word(offset));
+      if (!holds_value(layout, slot)) continue;
+      const std::byte* const object = world_.pool.get_device().get_address(slot.get_offset());
+      const Key key = ObjectHeader::decode(object).get_key(object);
+      usages[tenant_format::make_tenant_id(hash_tenant(layout, key.tenant))] +=
+          TenantUsage::from_slot(layout, slot);
+    }
+    return usages;
+  }
+
+  // Returns the entries of the tenant table that are not zero.
+  [[nodiscard]] std::map<TenantId, TenantUsage> read_tenant_table() const {
+    const Layout& layout = world_.layout;
+    std::map<TenantId, TenantUsage> usages;
+    for (std::uint64_t index = 0; index < layout.tenant_bucket_count * kTenantsPerBucket; ++index) {
+      PoolOffset offset = layout.tenants + index * kLineBytes;
+      const auto tenant = tenant_format::decode_id(offset, load_word(offset));
+      TenantUsage usage;
+      for (const auto field : TenantUsage::kFields) {
+        offset = offset + kWordBytes;
+        usage.*field = tenant_format::decode_count(offset, load_word(offset)).value_or(-1);
+      }
+      if (usage != TenantUsage{}) usages[tenant.value_or(TenantId::none)] += usage;
+    }
+    return usages;
+  }
+
+  void wait_for_exact_counts() {
+    const auto format_usages = [](const std::map<TenantId, TenantUsage>& usages) {
+      std::string text;
+      for (const auto& [tenant, usage] : usages) {
+        text += format_hex(to_integer(tenant));
+        for (const auto field : TenantUsage::kFields) text += concatenate(" ", usage.*field);
+        text += "; ";
+      }
+      return text;
+    };
+    world_.wait_until([&] { return read_tenant_table() == count_linked_values(); }, "quota",
+                      [&] {
+                        return concatenate("the tenant table has ",
+                                           format_usages(read_tenant_table()), "but the index has ",
+                                           format_usages(count_linked_values()));
+                      });
+    RACKPOOL_COUNT_CASE("quota.exact_counts");
   }
 
   // Only an acquirer erases the word of a revoked holder. This holds one lock for each word of

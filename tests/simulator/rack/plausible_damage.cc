@@ -5,6 +5,7 @@
 #include "core/heap/segment_state.h"
 #include "core/index/object_format.h"
 #include "core/layout/node_record.h"
+#include "core/layout/tenant_format.h"
 #include "simulator/engine/simulated_link.h"
 
 namespace rackpool::simulation {
@@ -45,6 +46,7 @@ class Forger {
         {{layout_.segment_words, segment_count * kSegmentWordCount},
          {layout_.segment_words, segment_count * kSegmentWordCount},
          {layout_.segment_usage, segment_count * kUsageWordCount},
+         {layout_.tenants, layout_.tenant_bucket_count * kTenantBucketBytes / kWordBytes},
          {layout_.recovery_words, layout_.geometry.port_count},
          {layout_.signals, to_integer(Signal::count)}});
     const PoolOffset offset = first + random_.draw_below(word_count) * kWordBytes;

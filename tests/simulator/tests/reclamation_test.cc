@@ -436,7 +436,7 @@ TEST(Allocation, KeepsItsTimeoutWhenAnotherSessionTakesEachSegment) {
       Heap empty_heap(member.port, member.layout, member.segments, member.membership.get_sections(),
                       [] {});
       Appender appender(empty_heap);
-      const AllocationRequest request{ObjectKind::value, kSegmentBytes, "tenant", true};
+      const AllocationRequest request{ObjectKind::value, kSegmentBytes, true};
       Duration wait_duration{};
       is_refused = has_error(member.allocator.append(
                                  appender, request, [](PoolOffset) {}, wait_duration),
@@ -534,6 +534,41 @@ TEST(Regression, AnOpenSegmentThatIsMarkedIsEvictedDespiteFurtherPages) {
         std::ignore = page_cache::insert_page(session, {"a", std::to_string(index)}, {});
       scenario.require_condition(!page_cache::contains_page(session, {"a", "first"}).value(),
                                  "the marked segment's page is present after 200 ms");
+    });
+  });
+}
+
+TEST(Regression, WritersThatClaimSegmentsAtOnceLeaveTheReserve) {
+  const auto script = [](Scenario& scenario) {
+    std::vector<const Task*> tasks;
+    for (const std::uint32_t id : {0, 1, 2}) {
+      tasks.push_back(&scenario.start_client(
+          id, [id](Client& client, Member&) { client.put_value(id, kLargeValueBytes); }));
+    }
+    while (!std::ranges::all_of(tasks, &Task::is_finished)) scenario.sleep_for(100ms);
+    scenario.require_condition(scenario.list_used_segments().size() <= 2,
+                               "values have taken a reserved segment");
+  };
+  expect_detection("skip_reserve_recheck", {}, script, /*node_count=*/40, kMinSegmentCount);
+}
+
+TEST(Regression, AllWritesOfABatchShareOneTimeout) {
+  expect_detection("restart_batch_timeout", {}, [](Scenario& scenario) {
+    const Duration start_time = scenario.get_time();
+    const Task& writer = scenario.start_client(0, [&](Client& client, Member&) {
+      const std::vector<std::byte> value(kLargeValueBytes);
+      std::vector<Write> writes(400, {{"tenant", "key"}, value});
+      scenario.require_condition(
+          has_error(client.get_session().put_batch(writes), ErrorCode::full) &&
+              scenario.get_time() - start_time < 12s,
+          "the batch was not refused within six leases");
+    });
+    // Long grace periods make each few writes wait, but none for its whole timeout.
+    scenario.run_client(1, [&](Client& client, Member&) {
+      while (!writer.is_finished) {
+        const ReadSection section = client.get_session().begin_read();
+        scenario.sleep_for(500ms);
+      }
     });
   });
 }

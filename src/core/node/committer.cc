@@ -1,0 +1,229 @@
+#include "core/node/committer.h"
+
+#include <algorithm>
+#include <bitset>
+
+#include "core/base/backoff.h"
+#include "core/node/retry_limit.h"
+
+namespace rackpool {
+namespace {
+
+using namespace std::chrono_literals;
+using Outcome = Commit::Outcome;
+
+constexpr int kMaxPauseLeaseCount = 4;
+
+}  // namespace
+
+Committer::Committer(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
+                     const SignalBoard& signals, SectionStack& sections, IndexWriter& index,
+                     ObjectAppender& objects)
+    : port_(port),
+      layout_(layout),
+      runtime_(runtime),
+      membership_(membership),
+      sections_(sections),
+      index_(index),
+      objects_(objects),
+      reservation_(port, layout, membership.get_sections(), signals) {}
+
+bool Committer::check_conditions(std::span<Publish> publishes) {
+  commits_.clear();
+  for (std::size_t index = 0; index < publishes.size(); ++index) {
+    Commit& commit = publishes[index].commit;
+    // Writes to one key are decided in order.
+    if (commit.expected && std::ranges::none_of(publishes.first(index), [&](const Publish& other) {
+          return other.commit.probe.hash == commit.probe.hash;
+        }))
+      commits_.push_back(&commit);
+  }
+  if (commits_.empty()) return false;
+  index_.reserve_scratch(commits_.size());
+  {
+    const SectionStack::PacedCall call(sections_);
+    const SectionGuard section(sections_);
+    index_.check_conditions(commits_);
+  }
+  return std::ranges::count(commits_, Outcome::conflict, &Commit::outcome) != 0;
+}
+
+template <typename Attempt>
+[[gnu::always_inline]] inline Outcome Committer::retry_commits(std::span<Commit* const> commits,
+                                                               Attempt attempt,
+                                                               const TimePoint& deadline) {
+  constexpr int kImmediateRetryCount = 2;
+  // A pending transaction needs at most three round trips, so one that outlasts this many attempts
+  // has a slow, paused or dead owner.
+  constexpr int kAbortRetryCount = 6;
+  constexpr Duration kMaxRetryPause = 200ms;
+  const SectionStack::PacedCall call(sections_);
+  Backoff backoff(runtime_, 4us, 500us);
+  RetryLimit limit(runtime_, layout_, sections_);
+  index_.reserve_scratch(commits.size());
+  failures_ = {};
+  for (int retry_count = 0;; ++retry_count) {
+    for (std::uint64_t filter = reservation_.get_foreign_filter();
+         has_reserved_key(filter, commits); filter = reservation_.get_foreign_filter()) {
+      // A section that retains references cannot be renewed, so waits would get the node fenced.
+      if (!sections_.try_renew()) {
+        deferred_filter_ = filter;
+        break;
+      }
+      if (runtime_.get_time() >= deadline || !port_.is_attached()) break;
+      // That section may belong to another session of this thread.
+      if (membership_.has_old_section()) break;
+      runtime_.sleep_for(layout_.parameters.tick_interval);
+      failures_ = {};
+    }
+    Outcome outcome{};
+    if (RACKPOOL_MUTANT(commit_outside_section)) {
+      outcome = attempt(retry_count >= kAbortRetryCount);
+    } else {
+      const SectionGuard section(sections_);
+      outcome = attempt(retry_count >= kAbortRetryCount);
+    }
+    index_.report_damage();
+    for (const Commit* commit : commits) objects_.discard_unlinked(*commit);
+    if (outcome != Outcome::retry || !port_.is_attached()) return outcome;
+    record_failure(commits);
+    // Two inserters of one key, or two transactions, can otherwise undo each other for ever.
+    if (retry_count < kImmediateRetryCount) continue;
+    if (runtime_.get_time() >= deadline) return outcome;
+    // The marker of a dead writer alone causes no timeout.
+    if (retry_count > kAbortRetryCount && !limit.allows_retry()) return outcome;
+    backoff.sleep();
+    // A full pause before each attempt would starve a writer of a contended key.
+    if (!sections_.is_open()) port_.wait_for_admission(kMaxRetryPause);
+  }
+}
+
+[[gnu::always_inline]] inline bool Committer::has_reserved_key(
+    std::uint64_t filter, std::span<Commit* const> commits) const {
+  return filter != 0 && std::ranges::any_of(commits, [&](const Commit* commit) {
+           return commit->probe.get_kind() == ObjectKind::value &&
+                  reservation_.contains_key(filter, commit->probe);
+         });
+}
+
+// A detached node never sees the reservation end, and the thread may have another session's read
+// section open.
+void Committer::wait_for_reservation(std::uint64_t filter) const {
+  const PoolParameters& parameters = layout_.parameters;
+  const TimePoint deadline = runtime_.get_time() + parameters.renew_deadline / 2;
+  while (reservation_.has_active_filter(filter) && !membership_.has_old_section() &&
+         runtime_.get_time() < deadline)
+    runtime_.sleep_for(parameters.tick_interval);
+}
+
+std::uint64_t Committer::find_busy_keys(std::span<Commit* const> commits,
+                                        bool has_previous_sample) {
+  ArenaVector<PoolOffset> lines(2 * commits.size());
+  for (std::size_t index = 0; index < commits.size(); ++index)
+    std::ranges::copy(commits[index]->probe.buckets.lines, &lines[2 * index]);
+  ArenaVector<std::uint64_t> words(kPairSlotCount * commits.size());
+  port_.load_word_lines(lines, words);
+  std::uint64_t filter = 0;
+  for (std::size_t index = 0; index < commits.size(); ++index) {
+    const Probe& probe = commits[index]->probe;
+    std::uint64_t sum = 0;
+    for (const std::uint64_t word :
+         std::span(words).subspan(index * kPairSlotCount, kPairSlotCount))
+      sum += Slot(word).get_committed_tag() == probe.tag ? word : 0;
+    if (std::exchange(slot_sums_[index], sum) != sum && has_previous_sample)
+      filter |= reservation_.make_key_filter(probe);
+  }
+  return filter;
+}
+
+// Each reservation follows a period without one, in which the other writers proceed.
+[[gnu::cold]] void Committer::record_failure(std::span<Commit* const> commits) {
+  constexpr int kMinFailureCount = 2;
+  // The reservation lasts for this many attempts, and the time that other nodes take to see it.
+  constexpr int kReservedAttemptCount = 6;
+  if (commits[0]->probe.get_kind() != ObjectKind::value || sections_.retains_references() ||
+      reservation_.is_held())
+    return;
+  const TimePoint now = runtime_.get_time();
+  if (failures_.count++ == 0) failures_.start_time = now;
+  const Duration duration = now - failures_.start_time;
+  if (failures_.count < kMinFailureCount || duration < RetryLimit::get_timeout(layout_)) return;
+  const std::uint64_t filter =
+      commits.size() == 1 ? reservation_.make_key_filter(commits[0]->probe)
+                          : find_busy_keys(commits, failures_.count == failures_.sampled_count + 1);
+  failures_.sampled_count = failures_.count;
+  const std::uint64_t tick_count =
+      kReservedAttemptCount * duration / (failures_.count - 1) / layout_.parameters.tick_interval +
+      4 * membership_.get_timing().get_max_epoch_skew();
+  if (filter != 0 && reservation_.try_reserve(filter, tick_count)) failures_ = {};
+}
+
+void Committer::commit_one(Commit& commit) {
+  const std::array commits{&commit};
+  retry_commits(commits, [&](bool may_abort) {
+    index_.try_commit_batch(commits, may_abort);
+    return commit.outcome;
+  });
+  reservation_.release_keys();
+}
+
+void Committer::attempt_first_writes(std::span<Publish> publishes) {
+  commits_.clear();
+  std::bitset<4096> seen_hashes;
+  const std::uint64_t reserved_filter = reservation_.get_foreign_filter();
+  for (Publish& publish : publishes) {
+    const Probe& probe = publish.commit.probe;
+    if (reservation_.contains_key(reserved_filter, probe)) {
+      if (!sections_.retains_references()) continue;
+      deferred_filter_ = reserved_filter;
+    }
+    const auto has_same_key = [&](const Commit* other) { return probe.has_same_key(other->probe); };
+    if (seen_hashes[probe.hash % seen_hashes.size()] && std::ranges::any_of(commits_, has_same_key))
+      continue;
+    seen_hashes[probe.hash % seen_hashes.size()] = true;
+    commits_.push_back(&publish.commit);
+  }
+  index_.reserve_scratch(commits_.size());
+  if (!commits_.empty()) {
+    const SectionGuard section(sections_);
+    index_.try_commit_batch(commits_, false);
+  }
+  index_.report_damage();
+  for (const Commit* commit : commits_) objects_.discard_unlinked(*commit);
+}
+
+Duration Committer::get_transaction_timeout() const {
+  return sections_.is_open() ? RetryLimit::get_timeout(layout_) : layout_.parameters.lease_duration;
+}
+
+// Other writers abort a transaction that delays them, so a slow node can lose every race.
+Outcome Committer::commit_transaction(std::span<Publish> publishes) {
+  commits_.clear();
+  for (Publish& publish : publishes) commits_.push_back(&publish.commit);
+  const PoolParameters& parameters = layout_.parameters;
+  const Duration timeout = get_transaction_timeout();
+  TimePoint time = runtime_.get_time();
+  // The time that a long batch of lookups pauses transactions does not count, up to this limit.
+  const TimePoint max_time = sections_.is_open() ? time : time + kMaxPauseLeaseCount * timeout;
+  TimePoint deadline = time + timeout;
+  const auto attempt = [&](bool may_abort) {
+    // An export that would make this call time out fails instead.
+    const bool is_urgent =
+        may_abort && runtime_.get_time() > time + parameters.lease_duration * 3 / 4;
+    const Outcome outcome =
+        index_.try_commit_transaction(commits_, may_abort, sections_.get_epoch(), is_urgent);
+    if (index_.take_pause()) {
+      // Other writers of its keys need not wait for the pause too.
+      reservation_.release_keys();
+      failures_ = {};
+      time = std::min(runtime_.get_time(), max_time);
+      deadline = time + timeout;
+    }
+    return outcome;
+  };
+  const Outcome outcome = retry_commits(commits_, attempt, deadline);
+  reservation_.release_keys();
+  return outcome;
+}
+
+}  // namespace rackpool

@@ -1,0 +1,120 @@
+// Gives a session's writes their versions and their blocks, and counts discarded blocks as garbage.
+#pragma once
+
+#include "core/index/index_writer.h"
+#include "core/index/object_writer.h"
+#include "core/node/allocator.h"
+#include "rackpool/session.h"
+
+namespace rackpool {
+
+struct TenantAccount;
+
+// A validated write on its way to the index.
+struct Publish {
+  Commit commit;
+  ObjectHeader header{};
+  Bytes value;
+  // Of a value's tenant.
+  TenantAccount* account;
+  // Where its result goes, in a batch.
+  Write* write;
+};
+
+// Consecutive publishes of one tenant that share an allocation.
+struct PublishRun {
+  std::span<Publish> publishes;
+  // The sum of their blocks, and the largest of them.
+  std::uint64_t bytes;
+  std::uint64_t max_block_bytes;
+};
+
+// One thread uses it at a time.
+class ObjectAppender {
+ public:
+  // `next_sequence` is the node's first version sequence number that no session has reserved.
+  ObjectAppender(Port& port, const Layout& layout, Heap& heap, Allocator& allocator,
+                 SignalBoard& signals, std::atomic<std::uint64_t>& next_sequence);
+
+  // Sets `publish.commit`, except for the offset of its object, and `publish.header`. Each part is
+  // built in place: a copy would reload its fields with wider loads, which stalls.
+  [[gnu::always_inline]] void prepare_publish(Publish& publish, ObjectKind kind, const Key& key,
+                                              KeyHasher& hasher, Bytes value,
+                                              const std::optional<Version>& expected) {
+    Commit& commit = publish.commit;
+    new (&commit.probe) Probe(layout_, kind, key, hasher.hash_key(key));
+    ObjectHeader& header = publish.header;
+    header.set_fields(key, value.size(), port_.get_incarnation(), !expected);
+    header.sequence = take_sequence_number();
+    RACKPOOL_EVENT(publish_prepared, header.sequence);
+    prefault_value(value);
+    publish.value = value;
+    commit.object = Slot(commit.probe.tag, {}, get_size_class(header.get_object_bytes()));
+    commit.expected = expected;
+    commit.outcome = Commit::Outcome::retry;
+  }
+
+  // Returns the longest run at the start of `publishes`, which is not empty.
+  [[nodiscard]] PublishRun find_run(std::span<Publish> publishes) const;
+  // Both allocate the blocks and write the objects. `wait_duration` sums the waits for space of all
+  // appends that share one timeout.
+  [[nodiscard]] Status append_values(const PublishRun& run, bool may_wait, Duration& wait_duration);
+  [[nodiscard]] Status append_page(Publish& page, bool may_wait);
+
+  // As Appender::begin_commit.
+  void begin_commit() { appender_.begin_commit(); }
+  // Notes the block that an attempt at `commit` has unlinked, if any.
+  void discard_unlinked(const Commit& commit) { discard_block(commit.unlinked, false); }
+  // Notes the object of `commit`, which has ended with another `outcome` than `committed`.
+  void discard_object(const Commit& commit, Commit::Outcome outcome);
+  // Counts the noted blocks as garbage, and declares that no appended object will be linked later.
+  void end_commits() {
+    if (!discarded_.empty()) report_discarded();
+    appender_.end_commits();
+  }
+
+ private:
+  // A page fault on a mapped file can take seconds, which inside an append would get the node
+  // fenced.
+  static void prefault_value(Bytes value) {
+    constexpr std::size_t kMinPageBytes = 4096;
+    const volatile std::byte* const bytes = value.data();
+    for (std::size_t position = 0; position < value.size();
+         position +=
+         kMinPageBytes - std::bit_cast<std::uintptr_t>(bytes + position) % kMinPageBytes) {
+      [[maybe_unused]] const std::byte loaded = bytes[position];
+    }
+  }
+  std::uint64_t take_sequence_number() {
+    constexpr std::uint64_t kReservationSize = 1 << 16;
+    if (RACKPOOL_MUTANT(reuse_version)) return 1;
+    if (next_sequence_ == end_sequence_) {
+      next_sequence_ = node_sequence_.fetch_add(kReservationSize);
+      end_sequence_ = next_sequence_ + kReservationSize;
+    }
+    return next_sequence_++;
+  }
+  Status append_objects(std::span<Publish> publishes, const AllocationRequest& request,
+                        Duration& wait_duration);
+  void discard_block(Slot slot, bool is_refused) {
+    if (!slot.is_in_bounds(layout_)) return;
+    RACKPOOL_EVENT(block_discarded, to_integer(slot.get_offset()), slot.get_block_bytes());
+    discarded_.emplace_back(slot.get_offset(), slot.get_block_bytes(), slot.get_kind(), is_refused);
+  }
+  void report_discarded();
+
+  Port& port_;
+  const Layout& layout_;
+  Allocator& allocator_;
+  SignalBoard& signals_;
+  std::atomic<std::uint64_t>& node_sequence_;
+  const std::uint64_t lease_tick_count_;
+  Appender appender_;
+  ObjectWriter objects_;
+  std::uint64_t next_sequence_ = 0;
+  std::uint64_t end_sequence_ = 0;
+  // Blocks that were unlinked, or will never be linked.
+  std::vector<Appender::Discarded> discarded_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,220 @@
+#include "core/quota/tenant_accounts.h"
+
+#include "core/heap/heap.h"
+
+namespace rackpool {
+namespace {
+
+// A budget is at most the tenant's headroom divided by this.
+constexpr std::int64_t kHeadroomDivisor = 4;
+// All nodes together insert about 1 / kKeyOvershootDivisor of a quota on outdated totals, at most.
+constexpr std::uint64_t kKeyOvershootDivisor = 16;
+// Beyond this many accounts, a node forgets those that no session uses.
+constexpr std::size_t kMaxIdleAccountCount = 4096;
+
+}  // namespace
+
+TenantUsage TenantAccount::Stripe::load_changes() const {
+  TenantUsage changes;
+  for (std::size_t index = 0; const auto field : TenantUsage::kFields)
+    changes.*field = counts[index++].load(std::memory_order_relaxed);
+  return changes;
+}
+
+void TenantAccount::Stripe::add_changes(const TenantUsage& changes) {
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    if (const std::int64_t change = changes.*TenantUsage::kFields[index]; change != 0)
+      counts[index].fetch_add(change);
+  }
+}
+
+TenantUsage TenantAccount::sum_changes() const {
+  TenantUsage sum;
+  for (const Stripe& stripe : stripes) sum += stripe.load_changes();
+  return sum;
+}
+
+TenantUsage TenantAccount::take_changes() {
+  TenantUsage sum;
+  for (Stripe& stripe : stripes) {
+    for (std::size_t index = 0; index < stripe.counts.size(); ++index) {
+      if (stripe.counts[index].load() != 0)
+        sum.*TenantUsage::kFields[index] += stripe.counts[index].exchange(0);
+    }
+  }
+  return sum;
+}
+
+TenantAccounts::TenantAccounts(Port& port, const Layout& layout, Runtime& runtime,
+                               TenantTable& table, SegmentTable& segments,
+                               const SectionTable& sections, std::function<void()> on_flush_needed)
+    : port_(port),
+      layout_(layout),
+      runtime_(runtime),
+      table_(table),
+      segments_(segments),
+      sections_(sections),
+      on_flush_needed_(std::move(on_flush_needed)),
+      min_limit_(ByteLimit::get_lower_bound(layout)),
+      has_limits_(layout.parameters.tenant_quota_percent != 100),
+      recount_phase_(table.load_recount_word().get_phase()) {}
+
+std::shared_ptr<TenantAccount> TenantAccounts::get_account(TenantId tenant) {
+  std::unique_lock lock(mutex_);
+  if (const auto entry = accounts_.find(tenant); entry != accounts_.end()) return entry->second;
+  lock.unlock();
+  auto account = std::make_shared<TenantAccount>(tenant);
+  update_budgets(*account, has_limits() ? table_.load_usage(tenant) : TenantUsage{}, min_limit_);
+  lock.lock();
+  if (accounts_.size() % kMaxIdleAccountCount == kMaxIdleAccountCount - 1)
+    std::erase_if(accounts_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  return accounts_.try_emplace(tenant, std::move(account)).first->second;
+}
+
+bool TenantAccounts::is_outdated(const TenantAccount& account) const {
+  const std::uint64_t max_lag =
+      2 * get_sealing_interval(layout_) / layout_.parameters.tick_interval;
+  return count_lag(account.update_epoch.load(std::memory_order_relaxed),
+                   sections_.get_node_epoch()) > max_lag + 1;
+}
+
+void TenantAccounts::update_budgets(TenantAccount& account, const TenantUsage& total,
+                                    const ByteLimit& limit) {
+  const auto segment_bytes = static_cast<std::int64_t>(layout_.geometry.get_segment_bytes());
+  const auto max_key_count = static_cast<std::int64_t>(compute_max_key_count(layout_.parameters));
+  const auto compute_budget = [this](std::int64_t headroom, std::int64_t max_budget) {
+    return has_limits() ? std::clamp<std::int64_t>(headroom / kHeadroomDivisor, 0, max_budget)
+                        : tenant_format::kMaxCount;
+  };
+  const auto compute_byte_budget = [&](std::int64_t max_tail_bytes) {
+    return compute_budget(limit.get_headroom_bytes(layout_, total, max_tail_bytes),
+                          segment_bytes / 2);
+  };
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  account.small_block_budget.store(compute_byte_budget(TenantUsage::kMaxSmallBlockBytes), kRelaxed);
+  account.large_block_budget.store(compute_byte_budget(segment_bytes), kRelaxed);
+  account.key_budget.store(
+      compute_budget(max_key_count - total.key_count,
+                     max_key_count / (kKeyOvershootDivisor * layout_.geometry.port_count) + 1),
+      kRelaxed);
+  account.may_insert.store(!has_limits() || total.key_count < max_key_count, kRelaxed);
+  account.update_epoch.store(sections_.get_node_epoch(), kRelaxed);
+}
+
+TenantUsage TenantAccounts::add_to_table(TenantId tenant, const TenantUsage& changes) {
+  TenantTable::Change change{tenant, changes};
+  table_.add_usage({&change, 1});
+  return change.total;
+}
+
+void TenantAccounts::flush_account(TenantAccount& account, const TenantUsage& changes) {
+  update_budgets(account, add_to_table(account.tenant, account.take_changes() + changes),
+                 min_limit_);
+}
+
+TenantAccounts::Decision TenantAccounts::charge_table(TenantAccount& account, std::int64_t bytes,
+                                                      std::uint64_t max_block_bytes) {
+  const std::uint64_t tail_bytes = layout_.geometry.get_segment_bytes() % max_block_bytes;
+  ByteLimit limit = min_limit_;
+  bool is_limit_exact = false;
+  // `total` includes the charge.
+  const auto decide_charge = [&](const TenantUsage& total) {
+    if (limit.get_headroom_bytes(layout_, total, tail_bytes) < 0 &&
+        !std::exchange(is_limit_exact, true))
+      limit = ByteLimit::from_estimate(layout_, {layout_, segments_, runtime_.get_random()});
+    const std::int64_t headroom_bytes = limit.get_headroom_bytes(layout_, total, tail_bytes);
+    if (headroom_bytes >= 0) return Decision::admitted;
+    return headroom_bytes + total.pending_bytes >= bytes ? Decision::contended : Decision::refused;
+  };
+  // A charge that is sure to fail is not added, since it could make another fail meanwhile.
+  const TenantUsage charge{.pending_bytes = bytes};
+  TenantUsage total = add_to_table(account.tenant, account.take_changes());
+  Decision decision = decide_charge(total + charge);
+  if (decision == Decision::admitted) {
+    total = add_to_table(account.tenant, charge);
+    decision = decide_charge(total);
+    if (decision != Decision::admitted)
+      total = add_to_table(account.tenant, TenantUsage{} - charge);
+  }
+  update_budgets(account, total, limit);
+  return decision;
+}
+
+void TenantAccounts::merge_phase(TenantAccount& account, std::uint64_t recount_phase) {
+  std::uint64_t previous = account.recount_phase.load();
+  while (previous != recount_phase &&
+         !account.recount_phase.compare_exchange_weak(
+             previous, previous == TenantAccount::kNoChanges ? recount_phase
+                                                             : TenantAccount::kSeveralPhases)) {
+  }
+  if (previous != TenantAccount::kNoChanges) return;
+  {
+    const std::lock_guard lock(mutex_);
+    changed_accounts_.push_back(accounts_.at(account.tenant));
+  }
+  request_flush();
+}
+
+void TenantAccounts::request_flush() {
+  if (!needs_flush_.exchange(true)) on_flush_needed_();
+}
+
+void TenantAccounts::observe_recount_word(RecountWord word) {
+  // Every write reads this line, so an unchanged word is not stored.
+  if (get_recount_phase() != word.get_phase()) recount_phase_.store(word.get_phase());
+}
+
+void TenantAccounts::record_damage() {
+  has_damage_.store(true);
+  request_flush();
+}
+
+void TenantAccounts::flush_accounts() {
+  // The next sealing repeats the call, so a preempted session does not delay this one.
+  std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || !needs_flush_.exchange(false)) return;
+  const std::vector<std::shared_ptr<TenantAccount>> accounts = std::exchange(changed_accounts_, {});
+  lock.unlock();
+
+  std::vector<std::uint64_t> phases;
+  std::vector<TenantAccount*> flushed_accounts;
+  std::vector<TenantTable::Change> changes;
+  for (const std::shared_ptr<TenantAccount>& account : accounts) {
+    // A session adds its changes before it reads the phase, so they are taken here or listed again.
+    phases.push_back(account->recount_phase.exchange(TenantAccount::kNoChanges));
+    const TenantUsage addend = account->take_changes();
+    if (addend == TenantUsage{}) continue;
+    flushed_accounts.push_back(account.get());
+    changes.push_back({account->tenant, addend});
+  }
+  table_.add_usage(changes);
+  for (std::size_t index = 0; index < changes.size(); ++index)
+    update_budgets(*flushed_accounts[index], changes[index].total, min_limit_);
+
+  const RecountWord word = table_.load_recount_word();
+  const bool overlaps_recount = std::ranges::any_of(phases, [&](std::uint64_t phase) {
+    return phase != word.get_phase() || word.counter != Incarnation::none;
+  });
+  if (has_damage_.exchange(false) || (overlaps_recount && !RACKPOOL_MUTANT(ignore_recount_overlap)))
+    table_.request_recount(RecountNeed::deferred);
+}
+
+// A session raises `charge_count` before it reads `is_closed_`.
+bool TenantAccounts::close_accounts() {
+  is_closed_.store(true);
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  const auto is_charged = [](const auto& entry) {
+    return std::ranges::any_of(entry.second->stripes, [](const TenantAccount::Stripe& stripe) {
+      return stripe.charge_count.load() != 0;
+    });
+  };
+  return lock && std::ranges::none_of(accounts_, is_charged) &&
+         std::ranges::all_of(accounts_,
+                             [](const auto& entry) {
+                               return entry.second->recount_phase.load() ==
+                                      TenantAccount::kNoChanges;
+                             }) &&
+         !needs_flush();
+}
+
+}  // namespace rackpool

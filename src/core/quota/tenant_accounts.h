@@ -1,0 +1,139 @@
+// A node's view of the tenant table, and the changes that it has yet to add.
+//
+// Invariants:
+// 1. An account's unflushed changes stay within about twice its budgets, which are a quarter of the
+//    tenant's headroom at most. Near a quota, each change thus reaches the table before its call
+//    returns. Otherwise the next sealing adds it.
+// 2. A charge beyond the budget is added to the table first and judged by the resulting total, so
+//    concurrent large writes of all nodes share one quota.
+// 3. No thread holds the mutex during a round trip.
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+
+#include "core/membership/section_table.h"
+#include "core/quota/quota_limits.h"
+#include "core/quota/tenant_table.h"
+
+namespace rackpool {
+
+// Thread-safe. Each field is a word of its own, so a reader may mix two updates.
+struct TenantAccount {
+  static constexpr std::size_t kStripeCount = 8;
+  // In `recount_phase`. RecountWord::get_phase returns neither.
+  static constexpr std::uint64_t kNoChanges = 0;
+  static constexpr std::uint64_t kSeveralPhases = 1;
+
+  // Sessions use different stripes, so that they seldom write the same line.
+  struct alignas(kLineBytes) Stripe {
+    // The unflushed changes, in the order of TenantUsage::kFields.
+    std::array<std::atomic<std::int64_t>, TenantUsage::kFields.size()> counts{};
+    // The number of charges that are not released yet.
+    std::atomic<std::int64_t> charge_count{0};
+
+    [[nodiscard]] TenantUsage load_changes() const;
+    void add_changes(const TenantUsage& changes);
+  };
+
+  explicit TenantAccount(TenantId tenant) : tenant(tenant) {}
+
+  [[nodiscard]] TenantUsage sum_changes() const;
+  // Removes and returns the unflushed changes.
+  [[nodiscard]] TenantUsage take_changes();
+
+  const TenantId tenant;
+  // These five follow from the latest total that a thread of this node has seen. The byte budgets
+  // are for blocks up to TenantUsage::kMaxSmallBlockBytes and for any block.
+  std::atomic<std::int64_t> small_block_budget{0};
+  std::atomic<std::int64_t> large_block_budget{0};
+  std::atomic<std::int64_t> key_budget{0};
+  std::atomic<bool> may_insert{false};
+  std::atomic<Epoch> update_epoch{};
+  // The phase of the recount word before the changes that no flush has compared with it yet.
+  std::atomic<std::uint64_t> recount_phase{kNoChanges};
+  std::array<Stripe, kStripeCount> stripes;
+};
+
+// Thread-safe unless stated.
+class TenantAccounts {
+ public:
+  enum class Decision {
+    admitted,
+    // The charge fits only if pending writes fail, or replace other blocks.
+    contended,
+    refused,
+  };
+
+  // `on_flush_needed` is called when `needs_flush` becomes true, and must not block.
+  TenantAccounts(Port& port, const Layout& layout, Runtime& runtime, TenantTable& table,
+                 SegmentTable& segments, const SectionTable& sections,
+                 std::function<void()> on_flush_needed);
+
+  // Admits every write from now on, and still counts it. It must precede this node's first write.
+  void disable_limits() { has_limits_.store(false); }
+  [[nodiscard]] bool has_limits() const { return has_limits_.load(std::memory_order_relaxed); }
+
+  // It takes a round trip for a tenant that this node has not written lately.
+  [[nodiscard]] std::shared_ptr<TenantAccount> get_account(TenantId tenant);
+  [[nodiscard]] std::size_t assign_stripe() { return next_stripe_++ % TenantAccount::kStripeCount; }
+  // Whether the account's total is older than two flushes.
+  [[nodiscard]] bool is_outdated(const TenantAccount& account) const;
+
+  // Adds `changes` and the account's unflushed ones to the table, and renews its budgets.
+  void flush_account(TenantAccount& account, const TenantUsage& changes);
+  // As invariant 2. An admitted charge of `bytes` is pending in the table.
+  [[nodiscard]] Decision charge_table(TenantAccount& account, std::int64_t bytes,
+                                      std::uint64_t max_block_bytes);
+
+  // A caller reads the phase before it changes anything, and passes it to `record_changes`
+  // afterwards.
+  [[nodiscard]] std::uint64_t get_recount_phase() const {
+    return recount_phase_.load(std::memory_order_relaxed);
+  }
+  void record_changes(TenantAccount& account, std::uint64_t recount_phase) {
+    if (account.recount_phase.load() != recount_phase) merge_phase(account, recount_phase);
+  }
+  // `word` is from this node's latest poll.
+  void observe_recount_word(RecountWord word);
+  // Damage may have removed values, or hidden their tenant. It does not block.
+  void record_damage();
+
+  [[nodiscard]] bool needs_flush() const { return needs_flush_.load(); }
+  // Adds all unflushed changes to the table. One thread calls it at a time.
+  void flush_accounts();
+  // Before a departure, while no commit can run. Returns whether the table has every change of this
+  // node. No later charge reaches the table.
+  [[nodiscard]] bool close_accounts();
+  [[nodiscard]] bool is_closed() const { return is_closed_.load(); }
+
+ private:
+  void merge_phase(TenantAccount& account, std::uint64_t recount_phase);
+  void request_flush();
+  // Returns the new total.
+  TenantUsage add_to_table(TenantId tenant, const TenantUsage& changes);
+  void update_budgets(TenantAccount& account, const TenantUsage& total, const ByteLimit& limit);
+
+  Port& port_;
+  const Layout& layout_;
+  Runtime& runtime_;
+  TenantTable& table_;
+  SegmentTable& segments_;
+  const SectionTable& sections_;
+  const std::function<void()> on_flush_needed_;
+  const ByteLimit min_limit_;
+  std::atomic<bool> has_limits_;
+  std::atomic<bool> is_closed_{false};
+  std::atomic<std::uint64_t> recount_phase_;
+
+  alignas(kLineBytes) std::atomic<bool> needs_flush_{false};
+  std::atomic<bool> has_damage_{false};
+  std::atomic<std::size_t> next_stripe_{0};
+  // Guards all below.
+  Mutex mutex_;
+  std::unordered_map<TenantId, std::shared_ptr<TenantAccount>> accounts_;
+  // Those with a `recount_phase`.
+  std::vector<std::shared_ptr<TenantAccount>> changed_accounts_;
+};
+
+}  // namespace rackpool

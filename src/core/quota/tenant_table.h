@@ -1,0 +1,83 @@
+// The pool's counts of each tenant's values. Nodes add their changes, and
+// core/quota/tenant_recount.h corrects the totals from the index. See
+// journal/decisions/counted-quotas.md.
+//
+// Invariants:
+// 1. Whoever may have made a count wrong requests a recount.
+// 2. A tenant that finds its bucket full replaces the bucket's smallest entry, and a recount keeps
+//    the largest. Any number of tenants thus works, and only small ones are undercounted.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/fabric/port.h"
+#include "core/layout/tenant_format.h"
+#include "core/quota/tenant_usage.h"
+
+namespace rackpool {
+
+[[nodiscard]] inline TenantId get_tenant_id(const Layout& layout, std::string_view tenant) {
+  return tenant_format::make_tenant_id(hash_tenant(layout, tenant));
+}
+
+// Thread-safe.
+class TenantTable {
+ public:
+  struct Entry {
+    PoolOffset offset;
+    TenantId tenant = TenantId::none;
+    TenantUsage usage;
+    // Then `usage` is zero, and `tenant` is `none` unless the id word is intact.
+    bool is_damaged = false;
+  };
+
+  struct Change {
+    TenantId tenant;
+    TenantUsage addend;
+    // Set by `add_usage`: the tenant's new total, or only `addend` if its count is lost.
+    TenantUsage total;
+  };
+
+  TenantTable(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
+
+  // Takes one round trip. A tenant without an intact entry has no usage.
+  [[nodiscard]] TenantUsage load_usage(TenantId tenant);
+  // The tenants are distinct. It takes two round trips unless it loses a race for an entry.
+  void add_usage(std::span<Change> changes);
+
+  // Returns all entries, bucket by bucket.
+  [[nodiscard]] std::vector<Entry> load_entries();
+  [[nodiscard]] std::uint64_t get_bucket(TenantId tenant) const {
+    return reduce_to_range(mix_bits(to_integer(tenant)), layout_.tenant_bucket_count);
+  }
+  // Makes `entries` unused. A concurrent change may remain in them.
+  void reset_entries(std::span<const Entry> entries);
+
+  [[nodiscard]] RecountWord load_recount_word() {
+    return RecountWord::decode(port_.load_word(get_recount_offset()));
+  }
+  // Returns whether the word was `expected`, or else stores what it was in `expected`.
+  bool change_recount_word(RecountWord& expected, RecountWord desired);
+  void request_recount(RecountNeed need);
+
+ private:
+  [[nodiscard]] PoolOffset get_recount_offset() const {
+    return layout_.get_signal_offset(Signal::tenant_recount);
+  }
+  std::vector<Entry> load_buckets(std::span<const std::uint64_t> buckets);
+  // Returns the intact entry of `tenant` in `bucket`, or null. Lowers `need` if it sees an error.
+  static Entry* find_entry(std::span<Entry> bucket, TenantId tenant, RecountNeed& need);
+  // Returns the changes that must be repeated, because another tenant has taken their entry.
+  std::vector<Change*> try_add_usage(std::span<Change* const> changes, RecountNeed& need);
+  // Returns the need that follows from overwriting the count of `replaced`.
+  RecountNeed record_replacement(const Entry& replaced);
+
+  Port& port_;
+  const Layout& layout_;
+  // The sum of TenantUsage::get_share over the entries that this node has replaced since it last
+  // requested an immediate recount.
+  std::atomic<double> replaced_share_{0};
+};
+
+}  // namespace rackpool
