@@ -98,6 +98,19 @@ def test_refused_file_of_the_last_release_can_be_restored(
 
 
 @needs_root
+def test_copy_from_before_the_migration_is_stale(create_machine_rack, tmp_path):  # noqa: F811
+    directory, token = extract_released_pool(tmp_path, "3-1745819", "file")
+    copy_file(directory / "pool", directory / "backup")
+    rack = create_machine_rack()
+    expect_generation(rack, directory / "pool", "file", 1, token)
+    token = take_token(rack)
+    stop_rack(rack)
+    copy_file(directory / "backup", directory / "pool")
+    expect_refusal(rack, directory / "pool", "file", "is stale")
+    expect_usable_after_restore(rack, directory / "pool", "file", token)
+
+
+@needs_root
 def test_lack_of_space_leaves_the_pool_unchanged(file_system, create_rack):
     directory, token = extract_released_pool(file_system, "3-1745819", "file")
     contents, rack = (directory / "pool").read_bytes(), create_rack()

@@ -115,8 +115,7 @@ LockGrant::Outcome LockGrant::try_grant(std::uint64_t name_hash,
 
 // A revoked holder may have left its name. Without a name, the lock only excludes more acquirers.
 void LockGrant::store_name(const WordOperation& store) {
-  if (store.result != 0)
-    std::ignore = port_.compare_exchange(store.offset, store.result, name_);
+  if (store.result != 0) std::ignore = port_.compare_exchange(store.offset, store.result, name_);
 }
 
 std::optional<LockGrant::Outcome> LockGrant::resolve_conflict(const LockEntry& other) {
@@ -214,7 +213,8 @@ bool has_orphaned_extension(Port& port, const Layout& layout, Membership& member
       set_missing_canaries(port, layout, membership);
       return true;
     }
-    if (extension == 0 || (grant != 0 && !is_same_lock(grant, get_lock_fingerprint(name_hash))))
+    const LockEntry entry{buckets.get_slot_offset(position), grant};
+    if (extension == 0 || (grant != 0 && !may_be_lock_of_name(port, layout, entry, name_hash)))
       continue;
     if (extension - 1 > epoch) {
       membership.report_damage(ControlWord::lock_word, offset);

@@ -25,6 +25,8 @@ using FabricFactory = std::function<Result<std::shared_ptr<Fabric>>()>;
 
 // Returns the options that a pool was created with. It needs no pool process.
 [[nodiscard]] Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file);
+// Returns the size that the pool was created with. A migration may have changed it since.
+[[nodiscard]] Result<std::uint64_t> load_initial_pool_bytes(const std::filesystem::path& pool_file);
 
 struct detail::Access {
   // As the public `create_pool`, with a format that only tests and benchmarks choose.

@@ -191,6 +191,12 @@ Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file) {
   return Layout::parse(file.get_geometry()).map(&Layout::get_options);
 }
 
+Result<std::uint64_t> load_initial_pool_bytes(const std::filesystem::path& pool_file) {
+  RACKPOOL_ASSIGN(file, PoolFile::open(pool_file));
+  RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+  return layout.parameters.initial_segment_count * layout.geometry.get_segment_bytes();
+}
+
 Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric, Runtime& runtime) {
   RACKPOOL_ASSIGN(layout, Layout::parse(fabric->get_geometry()));
   return Inspector(

@@ -2,6 +2,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
+#include "core/node/access.h"
 
 namespace rackpool::rack {
 namespace {
@@ -17,7 +18,8 @@ std::string describe_value(const daemon::SettingField& field) {
 
 }  // namespace
 
-Status check_pool_matches(daemon::Settings settings, const PoolOptions& existing) {
+Status check_pool_matches(const daemon::RackLayout& rack, daemon::Settings settings,
+                          const PoolOptions& existing) {
   if (existing.is_native != settings.is_native()) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate("the existing pool was created ",
@@ -26,7 +28,11 @@ Status check_pool_matches(daemon::Settings settings, const PoolOptions& existing
   daemon::Settings actual = settings;
   actual.pool = existing;
   // A pool's size is rounded down to whole segments.
-  if (settings.pool.pool_bytes - existing.pool_bytes < existing.segment_bytes) {
+  const std::uint64_t pool_bytes =
+      settings.pool.pool_bytes / existing.segment_bytes * existing.segment_bytes;
+  if (pool_bytes == existing.pool_bytes ||
+      pool_bytes == load_initial_pool_bytes(settings.pool_file.empty() ? rack.directory / "pool"
+                                                                       : settings.pool_file)) {
     settings.pool.pool_bytes = existing.pool_bytes;
   }
   daemon::Settings defaults;

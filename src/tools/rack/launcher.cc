@@ -238,7 +238,7 @@ Status start_all_processes(RackChange& change, Settings settings) {
   }
   // An existing pool determines the node count, and is refused here if it is damaged.
   RACKPOOL_ASSIGN(options, provide_pool(change, settings));
-  RACKPOOL_TRY(check_pool_matches(settings, options));
+  RACKPOOL_TRY(check_pool_matches(rack, settings, options));
   RACKPOOL_TRY(publish_pool(rack, settings));
   if (needs_pool_process) {
     RACKPOOL_TRY(create_pool_process_files(change, settings));
@@ -265,7 +265,7 @@ Status launch_pool_process(RackChange& change, Settings settings, StartMode mode
   RACKPOOL_TRY(check_not_running(layout, "the pool process"));
   if (!settings.is_native()) settings.transport = daemon::Transport::tcp;
   RACKPOOL_ASSIGN(options, provide_pool(change, settings));
-  if (const Status status = check_pool_matches(settings, options); !status) {
+  if (const Status status = check_pool_matches(rack, settings, options); !status) {
     // An edited settings file must not keep a running rack's pool process from restarting.
     if (!has_pool_process(rack) || !is_current_pool(rack, settings)) return status;
     std::cerr << "rackpool: warning: " << status.error().message << '\n';
