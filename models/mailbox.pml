@@ -1,14 +1,15 @@
-/* The rounds of a native pool's pool process: src/core/fabric/native/redo_log.cc.
+/* The rounds of an executor: src/core/fabric/transport/ring/redo_log.cc.
  *
- * A node sends two requests. Each increments the word `first`, then `second`, then `first` again.
- * The stores between two fences land in any order. The pool process may fail twice, at any step,
+ * A node sends two requests. Each writes a line, which is not logged, and increments the word
+ * `first`, then `second`, then `first` again.
+ * The stores between two fences land in any order. The executor may fail twice, at any step,
  * which loses the stores that have not landed. Its successor starts with no private state.
  *
  * Invariants: the words never decrease, `second` never overtakes the increment before it, and a
  * response is visible only when its request has taken effect exactly once.
  *
  * must fail: WORDS_BEFORE_LOG RESPONSE_BEFORE_WORDS LOG_BEFORE_RESPONSE SKIP_STAGE_FENCE
- * must fail: SKIP_CHECKPOINT SKIP_RECOVERY
+ * must fail: SKIP_CHECKPOINT SKIP_RECOVERY LOG_BEFORE_LINE
  */
 #define REQUEST_COUNT 2
 #define FIRST 0
@@ -18,7 +19,8 @@
 #define HEADER 3
 #define BODY 4
 #define CHECKPOINT 5
-#define WORD_COUNT 6
+#define LINE 6
+#define WORD_COUNT 7
 #define NONE 255
 
 byte device[WORD_COUNT];
@@ -26,7 +28,8 @@ byte buffered[WORD_COUNT] = NONE;
 byte failure_count;
 
 #define is_drained (buffered[0] == NONE && buffered[1] == NONE && buffered[2] == NONE && \
-                    buffered[3] == NONE && buffered[4] == NONE && buffered[5] == NONE)
+                    buffered[3] == NONE && buffered[4] == NONE && buffered[5] == NONE && \
+                    buffered[6] == NONE)
 
 active [WORD_COUNT] proctype land() {
   do
@@ -34,7 +37,8 @@ active [WORD_COUNT] proctype land() {
        buffered[_pid] != NONE;
        assert(_pid > SECOND || buffered[_pid] >= device[_pid]);
        assert(_pid != RESPONSE || buffered[_pid] == device[RESPONSE] ||
-              (device[FIRST] == 2 * buffered[_pid] && device[SECOND] == buffered[_pid]));
+              (device[FIRST] == 2 * buffered[_pid] && device[SECOND] == buffered[_pid] &&
+               device[LINE] == buffered[_pid]));
        device[_pid] = buffered[_pid];
        buffered[_pid] = NONE;
        assert(2 * device[SECOND] <= device[FIRST] + 1)
@@ -59,6 +63,10 @@ restart:
     do
     :: body / 16 < REQUEST_COUNT ->
        body = (body / 16 + 1) * 16 + device[FIRST];
+       buffered[LINE] = body / 16;
+#ifndef LOG_BEFORE_LINE
+       is_drained;
+#endif
        buffered[BODY] = body;
        buffered[HEADER] = body / 16;
 #ifndef WORDS_BEFORE_LOG

@@ -1,24 +1,22 @@
-/* A segment on a device that checks no store: src/core/fabric/native/native_link.cc and native_fabric.cc.
+/* A request ring on a device that checks no store: src/core/fabric/native/native_fabric.cc.
  *
- * A node owns the segment and has it mapped writable. At any time it may make a line dirty, which
- * its host writes back at any later time, even after the node has died. The node seals the segment,
- * or is revoked, after which another node takes the segment over.
+ * A node has its port's ring mapped writable. At any time it may make a line dirty, which its host
+ * writes back at any later time, even after the node has died. The node is revoked, after which
+ * another incarnation takes the ring over.
  *
- * Invariant: the line lands only while the segment is the node's and is not sealed.
+ * Invariant: the line lands only while the ring is the node's.
  *
  * must fail: TAKE_OVER_IN_QUARANTINE CONFIRM_WHILE_MAPPED FLUSH_BEFORE_UNMAP CONFIRM_WITHOUT_FLUSH
- * must fail: SEAL_WITHOUT_FLUSH FLUSH_BEFORE_PROTECTION PROTECT_AFTER_SEAL
  */
-mtype = { attached, quarantined, released, open, sealed, reused };
+mtype = { attached, quarantined, released };
 mtype port = attached;
-mtype segment = open;
+bool is_reused;
 bool is_mapped = true;
-bool is_writable = true;
 bool is_dirty;
 
-inline flush_line() { atomic { assert(!is_dirty || segment == open); is_dirty = false } }
+inline flush_line() { atomic { assert(!is_dirty || !is_reused); is_dirty = false } }
 
-active proctype store() { do :: atomic { is_mapped && is_writable -> is_dirty = true } od }
+active proctype store() { do :: atomic { is_mapped -> is_dirty = true } od }
 
 active proctype evict() { do :: flush_line() od }
 
@@ -26,20 +24,6 @@ active proctype evict() { do :: flush_line() od }
 active proctype unmap() { is_mapped = false }
 
 active proctype revoke() { atomic { port == attached -> port = quarantined } }
-
-active proctype seal() {
-#ifdef FLUSH_BEFORE_PROTECTION
-  flush_line();
-#endif
-#ifndef PROTECT_AFTER_SEAL
-  is_writable = false;
-#endif
-#if !defined(SEAL_WITHOUT_FLUSH) && !defined(FLUSH_BEFORE_PROTECTION)
-  flush_line();
-#endif
-  atomic { port == attached -> segment = sealed }
-  is_writable = false
-}
 
 active proctype confirm_on_host() {
 #ifdef FLUSH_BEFORE_UNMAP
@@ -65,5 +49,5 @@ active proctype take_over() {
 #else
   port == released;
 #endif
-  segment = reused
+  is_reused = true
 }

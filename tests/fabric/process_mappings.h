@@ -36,7 +36,7 @@ inline std::vector<MappedArea> list_mapped_areas(const std::filesystem::path& pa
 }
 
 // Returns through how many addresses the calling thread can store to the byte at `file_offset`. The
-// kernel stores the byte's own value, under the thread's page tables and protection keys.
+// kernel stores the byte's own value, under the thread's page tables.
 inline int count_writable_addresses(const std::filesystem::path& path, std::uint64_t file_offset) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   int count = 0;

@@ -96,7 +96,7 @@ TEST_P(WritableMappingsTest, StrayStoresNeitherForgeNorRepeatNorChangeARequest) 
         Permission::decode(port.load_word(geometry_.get_permission_offset(SegmentId{0})));
     ASSERT_TRUE(port.change_permission(0, previous, {port.get_incarnation(), true}));
     std::jthread stray_thread(
-        [&, areas = list_shared_writable_areas()](std::stop_token stop_token) {
+        [&, areas = list_shared_writable_areas()](const std::stop_token& stop_token) {
           [[maybe_unused]] const IgnoredRaceScope ignored_races;
           std::vector<std::uint64_t> earlier_words;
           while (!stop_token.stop_requested()) {

@@ -1,4 +1,4 @@
-# The program replaces malloc and mprotect, as the sanitizers do.
+# The program replaces malloc, as the sanitizers do.
 if(NOT RACKPOOL_SANITIZER)
   rackpool_add_test_program(read_section_test rackpool_pool_process)
 endif()

@@ -104,7 +104,7 @@ Status FilePool::start_missing_executor(Duration timeout) {
   const auto interval_index = get_system_runtime().get_time().time_since_epoch() / kLaunchInterval;
   if (!file.try_lock_launch_interval(interval_index) || file_.is_incarnation_locked(kServerLock))
     return {};
-  const Status status = launcher_.launch_executor(path, timeout);
+  Status status = launcher_.launch_executor(path, timeout);
   if (!has_error(status, ErrorCode::conflict)) return status;
   return make_error(ErrorCode::access_denied,
                     concatenate("pool file ", file_.get_path(), " is served by a pool process"));
