@@ -22,6 +22,10 @@ for any other definite reason, overwrites its header with a filler before it ret
 **Cost.** A conditional put, batch or atomic publish takes up to two more round trips, and one more if it fails at its commit. One whose condition already fails takes
 fewer, and no space. Unconditional puts and pages are unchanged.
 
-**What remains.** The object of a put that fails at its commit stays if it was sealed during the call, and a copy can read it during the call. An old slot of the same key must then
-also have exactly its address. No protocol avoids that without new bits in the slot, since the object must be complete before the compare-exchange that decides.
-`test_restore_serves_no_sealed_value_of_a_refused_put` is expected to fail.
+**Sealed objects.** At first the object stayed if it was sealed during the call, because page tables protected the sealed prefix. The executor now
+accepts a line with its address's overwrite key anywhere in the node's open segments, so every refused object is replaced
+(`test_restore_serves_no_sealed_value_of_a_refused_put`). Delaying the seal until the commit was rejected, because a slow batch would
+leave other saved values unsealed.
+
+**What remains.** A copy or a write-back can read the object during the call. An old slot of the same key must then also have exactly its address. Those
+bytes are the same as if the put had succeeded, and the object must be complete before the compare-exchange that decides.

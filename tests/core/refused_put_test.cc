@@ -53,8 +53,7 @@ TEST_F(RefusedPutTest, FailedConditionWritesNoObject) {
   EXPECT_EQ(count_objects("saved"), 3);
 }
 
-// The first write of each batch invalidates the condition of the second. A sealing during the call
-// keeps the object, so most but not all of them must be gone.
+// The first write of each batch invalidates the condition of the second.
 TEST_F(RefusedPutTest, ConditionThatFailsAtTheCommitErasesItsObject) {
   constexpr int kBatchCount = 200;
   Node node = join_node(0);
@@ -65,7 +64,7 @@ TEST_F(RefusedPutTest, ConditionThatFailsAtTheCommitErasesItsObject) {
     ASSERT_THAT(session.put_batch(writes), FailsWith(ErrorCode::conflict));
     version = get_or_throw(std::move(writes[0].result));
   }
-  EXPECT_LT(count_objects("refused"), kBatchCount / 2);
+  EXPECT_EQ(count_objects("refused"), 0);
   EXPECT_THAT(session.erase(kKey, version), IsOk());
   expect_all_free();
   EXPECT_EQ(node.get_counters().damage_count, 0);

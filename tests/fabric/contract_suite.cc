@@ -370,6 +370,29 @@ CONTRACT_TEST(WriteOnceSegmentAcceptsEachLineOnce) {
   EXPECT_EQ(reader.load_word(first + kLineBytes), saved_word);
 }
 
+CONTRACT_TEST(OverwriteKeyAdmitsASealedLineOnlyWhileItsSegmentIsOpen) {
+  TestPort owner(fabric, runtime, 0);
+  TestPort reader(fabric, runtime, 1);
+  const PoolOffset offset = kGeometry.get_segment_offset(SegmentId{0});
+  const Permission open{owner.get_incarnation(), true, 1};
+  const Permission sealed{open.owner, true, 1, kSealBytes};
+  const auto replace_line = [&](PoolOffset line) {
+    const std::array<std::uint64_t, kWordsPerLine> words{0, 0, 0, 0,
+                                                         0, 0, 0, get_overwrite_key(line)};
+    owner.write_through(line, std::as_bytes(std::span(words)));
+  };
+  EXPECT_TRUE(owner.change_permission(0, {}, open));
+  owner.write_through(offset, make_pattern(1, kSealBytes));
+  EXPECT_TRUE(owner.change_permission(0, open, sealed));
+  replace_line(offset);
+  EXPECT_EQ(reader.load_word(offset), 0U);
+
+  EXPECT_TRUE(owner.change_permission(0, sealed, {open.owner, false, 1, kSealBytes}));
+  replace_line(offset + kLineBytes);
+  EXPECT_FALSE(owner.is_attached());
+  EXPECT_NE(reader.load_word(offset + kLineBytes), 0U);
+}
+
 CONTRACT_TEST(RevokedPortIsSilentAndLosesItsSegments) {
   if (is_native()) GTEST_SKIP() << "NativeTest covers the quarantine";
   TestPort victim(fabric, runtime, 0);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 
 #include "core/base/hash.h"
 #include "core/fabric/geometry.h"
@@ -57,9 +58,16 @@ struct LineWrite {
   Bytes bytes;
 };
 
-// The last word of a line that may replace one that its node has written before; see Permission.
+// The last word of a line that may replace one that its node has written before, even in the sealed
+// prefix of an open segment; see Permission.
 [[nodiscard]] constexpr std::uint64_t get_overwrite_key(PoolOffset line) {
   return mix_bits(~to_integer(line));
+}
+// `contents` starts with the new bytes of `line`.
+[[nodiscard]] inline bool has_overwrite_key(PoolOffset line, Bytes contents) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, &contents[kLineBytes - kWordBytes], kWordBytes);
+  return word == get_overwrite_key(line);
 }
 
 // Returns the number of lines in `transfers`, which are LineReads or LineWrites.

@@ -73,10 +73,7 @@ std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t
   if (is_value) recent_bytes_ += bytes;
 
   std::vector<PoolOffset>& uncommitted = report_.uncommitted;
-  if (!is_committing_.load(std::memory_order_relaxed)) {
-    uncommitted.clear();
-    may_be_sealed_ = false;
-  }
+  if (!is_committing_.load(std::memory_order_relaxed)) uncommitted.clear();
   is_committing_.store(true, std::memory_order_relaxed);
   const Layout& layout = heap_.layout_;
   if (uncommitted.empty() || block.offset < uncommitted.back() ||
@@ -97,7 +94,7 @@ void Appender::discard_blocks(std::span<const Discarded> blocks) {
   std::vector<FillerLine> fillers;
   std::vector<LineWrite> writes;
   for (const auto& [offset, bytes, kind, is_refused] : blocks) {
-    if (is_refused && !may_be_sealed_) {
+    if (is_refused) {
       fillers.reserve(blocks.size());
       fillers.push_back(make_filler_line(offset, bytes));
       fillers.back().back() = get_overwrite_key(offset);
@@ -120,7 +117,6 @@ void Appender::release_chunk() {
 void Appender::move_report_to(AppendReport& report) {
   release_chunk();
   recent_bytes_ /= 2;
-  may_be_sealed_ = true;
   report_.move_to(report);
   if (RACKPOOL_MUTANT(close_before_commit)) return;
   // Pairs with `end_commits`: the last commit is complete before its segment is closed.

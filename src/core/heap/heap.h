@@ -78,7 +78,7 @@ class Appender {
   // counted.
   void begin_commit();
   // Counts blocks as garbage: they were unlinked, or will never be linked. A refused one becomes a
-  // filler unless it may be sealed, so that `restore` cannot take it for a saved value.
+  // filler, even if it is sealed, so that `restore` cannot take it for a saved value.
   void discard_blocks(std::span<const Discarded> blocks);
   // Declares that no block which was appended so far will be linked later.
   void end_commits() { is_committing_.store(false, std::memory_order_release); }
@@ -99,8 +99,6 @@ class Appender {
   PoolRange chunk_;
   // The bytes of values that were appended lately. Each sealing halves it.
   std::uint64_t recent_bytes_ = 0;
-  // Whether a sealing has passed this appender since the first block of the current commits.
-  bool may_be_sealed_ = false;
   // Its `uncommitted` counts only while `is_committing_`, which is cleared without the mutex.
   AppendReport report_;
   std::atomic<bool> is_committing_{false};

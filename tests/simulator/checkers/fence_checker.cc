@@ -89,7 +89,7 @@ void FenceChecker::handle_word_change(Incarnation issuer, const WordOperation& o
                              format_hex(to_integer(offset)), " without permission");
 }
 
-void FenceChecker::handle_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
+void FenceChecker::handle_line_change(Incarnation issuer, PoolOffset offset, Bytes line) {
   const PortWord port = pool_.get_device().load_port(get_node_id(issuer));
   if (port.incarnation != issuer || !port.is_quarantined) check_issuer(issuer, offset);
   const Geometry& geometry = pool_.get_geometry();
@@ -100,6 +100,9 @@ void FenceChecker::handle_line_change(Incarnation issuer, PoolOffset offset, Byt
     const auto permission = Permission::decode(pool_.get_device().get_word(word).load());
     const std::uint64_t segment_bytes = geometry.get_segment_bytes();
     if (to_integer(offset) % segment_bytes >= permission.get_read_only_bytes(issuer, segment_bytes))
+      return;
+    // BlockChecker verifies that nothing references the refused object that this line replaces.
+    if (permission.owner == issuer && permission.is_writable && has_overwrite_key(offset, line))
       return;
   }
   recorder_.report_violation("fault_box", format_incarnation(issuer), " changed the line at ",

@@ -193,9 +193,12 @@ class Executor {
     const auto permission =
         Permission::decode(memory_.peek_word(geometry.get_permission_offset(*segment)));
     const std::uint64_t segment_bytes = geometry.get_segment_bytes();
-    if ((to_integer(write.offset) & (segment_bytes - 1)) <
-        permission.get_read_only_bytes(issuer, segment_bytes)) {
-      return false;
+    if (permission.owner != issuer || !permission.is_writable) return false;
+    const std::uint64_t position = to_integer(write.offset) & (segment_bytes - 1);
+    const std::uint64_t sealed_bytes = permission.get_read_only_bytes(issuer, segment_bytes);
+    for (std::uint64_t done = 0; done < write.bytes.size() && position + done < sealed_bytes;
+         done += kLineBytes) {
+      if (!has_overwrite_key(write.offset + done, write.bytes.subspan(done))) return false;
     }
     if (!permission.is_write_once()) return true;
     std::vector<PoolOffset> repeated_lines;
@@ -210,7 +213,7 @@ class Executor {
   [[nodiscard]] bool can_overwrite(PoolOffset line, Bytes contents) {
     std::array<std::uint64_t, kWordsPerLine> words{};
     std::memcpy(words.data(), contents.data(), kLineBytes);
-    if (words.back() == get_overwrite_key(line)) return true;
+    if (has_overwrite_key(line, contents)) return true;
     for (std::size_t index = 0; index < kWordsPerLine; ++index) {
       if (memory_.peek_word(line + index * kWordBytes) != words[index]) return false;
     }
