@@ -1,4 +1,4 @@
-/* Who may run the fence agent: src/core/fabric/native/host_fencer.cc.
+/* Who may run the fence agent: src/core/fabric/transport/native/host_fencer.cc.
  *
  * Each of three hosts may suspect any other at any time, since a frozen host resumes with whatever
  * it had observed. An agent may fail, and may power its target off although the host that started

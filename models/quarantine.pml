@@ -1,4 +1,5 @@
-/* A request ring on a device that checks no store: src/core/fabric/native/native_fabric.cc.
+/* A request ring on a device that checks no store:
+ * src/core/fabric/transport/native/native_fabric.cc.
  *
  * A node has its port's ring mapped writable. At any time it may make a line dirty, which its host
  * writes back at any later time, even after the node has died. The node is revoked, after which

@@ -1,5 +1,5 @@
 /* How a fencer tells a host's failure from a stall of the rack: HostFencer::observe_hosts in
- * src/core/fabric/native/host_fencer.cc.
+ * src/core/fabric/transport/native/host_fencer.cc.
  *
  * The rack stalls between any two steps of the fencer, which then resumes. The other host may resume
  * at any later time.

@@ -1,4 +1,5 @@
-/* The claim to serve a native pool: src/core/fabric/native/server_claim.cc and host_table.cc.
+/* The claim to serve a native pool:
+ * src/core/fabric/transport/native/server_claim.cc and host_table.cc.
  *
  * Each of two hosts has a pool process. That of host 0 may be killed and started again, and a monitor
  * there confirms its death. Host 0 may also be powered off by a fence agent, and boots again. Any

@@ -1,7 +1,7 @@
 #include <future>
 
 #include "core/base/errors.h"
-#include "core/fabric/tcp/credentials.h"
+#include "core/fabric/transport/tcp/credentials.h"
 #include "rackpool/page_cache.h"
 #include "rackpool/pool.h"
 #include "systems.h"

@@ -7,8 +7,8 @@
 #include <set>
 #include <thread>
 
-#include "core/fabric/native/host_fencer.h"
-#include "core/fabric/native/mailbox_server.h"
+#include "core/fabric/transport/native/host_fencer.h"
+#include "core/fabric/transport/native/mailbox_server.h"
 #include "fabric/contract_suite.h"
 #include "fabric/temporary_pool.h"
 #include "rackpool/pool.h"

@@ -1,7 +1,7 @@
 // The redo log of a stopped native pool file, and the changes that are made to such a file.
 #include <gtest/gtest.h>
 
-#include "core/fabric/native/mailbox_server.h"
+#include "core/fabric/transport/native/mailbox_server.h"
 #include "core/membership/replicated_counter.h"
 #include "core/pool/attached_nodes.h"
 #include "core/pool/open_fabric.h"

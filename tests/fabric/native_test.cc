@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "core/base/file_descriptor.h"
-#include "core/fabric/native/mailbox_server.h"
+#include "core/fabric/transport/native/mailbox_server.h"
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
 #include "fabric/temporary_pool.h"

@@ -1,8 +1,8 @@
 // Faults and fences leave a cleanly stopped pool file usable on another machine.
 #include <gtest/gtest.h>
 
-#include "core/fabric/native/mailbox_server.h"
 #include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/transport/native/mailbox_server.h"
 #include "core/pool/open_fabric.h"
 #include "fabric/child_process.h"
 #include "rackpool/node.h"

@@ -2,7 +2,7 @@
 #include <fstream>
 #include <latch>
 
-#include "core/fabric/tcp/credentials.h"
+#include "core/fabric/transport/tcp/credentials.h"
 #include "core/rack_fixture.h"
 #include "services/pool_process/pool_server.h"
 

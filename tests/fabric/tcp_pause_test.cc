@@ -5,7 +5,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "core/fabric/tcp/credentials.h"
+#include "core/fabric/transport/tcp/credentials.h"
 #include "fabric/contract_suite.h"
 #include "fabric/temporary_pool.h"
 #include "services/pool_process/pool_server.h"

@@ -2,7 +2,7 @@
 #include <fstream>
 
 #include "core/fabric/pool_file/pool_file.h"
-#include "core/fabric/tcp/credentials.h"
+#include "core/fabric/transport/tcp/credentials.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"

@@ -4,8 +4,8 @@
 #include <random>
 #include <set>
 
-#include "core/fabric/native/mailbox_server.h"
 #include "core/fabric/sanitizers.h"
+#include "core/fabric/transport/native/mailbox_server.h"
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
 #include "fabric/process_mappings.h"

@@ -1,6 +1,6 @@
 #include "native_simulator/native_rack.h"
 
-#include "core/fabric/native/mailbox_server.h"
+#include "core/fabric/transport/native/mailbox_server.h"
 #include "native_simulator/node_workload.h"
 #include "native_simulator/unattended_hosts.h"
 #include "simulator/engine/simulated_pool.h"

@@ -1,6 +1,6 @@
 #include "native_simulator/unattended_hosts.h"
 
-#include "core/fabric/native/host_fencer.h"
+#include "core/fabric/transport/native/host_fencer.h"
 
 namespace rackpool::simulation {
 

@@ -1,5 +1,5 @@
 #include "core/base/parallel.h"
-#include "core/fabric/native/mailbox_server.h"
+#include "core/fabric/transport/native/mailbox_server.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/page_cache/alias_flusher.h"

@@ -7,9 +7,9 @@
 #include <latch>
 
 #include "core/base/parallel.h"
-#include "core/fabric/native/mailbox_server.h"
 #include "core/fabric/pool_file/pool_file.h"
-#include "core/fabric/tcp/credentials.h"
+#include "core/fabric/transport/native/mailbox_server.h"
+#include "core/fabric/transport/tcp/credentials.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"

@@ -64,8 +64,9 @@ def test_only_the_core_can_reach_pool_memory():
     # the state of a stopped pool's file, and the internal calls of the page cache and of exports.
     permitted = {"core/page_cache/pool_properties.h", "core/page_cache/single_flight.h",
                  "core/page_cache/link_watchdog.h",
-                 "core/node/access.h", "core/fabric/tcp/endpoint.h",
-                 "core/fabric/tcp/credentials.h", "core/fabric/native/device_alias.h",
+                 "core/node/access.h", "core/fabric/transport/tcp/endpoint.h",
+                 "core/fabric/transport/tcp/credentials.h",
+                 "core/fabric/transport/native/device_alias.h",
                  "core/page_cache/page_pins.h", "core/page_cache/alias_flusher.h",
                  "core/pool/stored_pool.h", "core/pool/attached_nodes.h",
                  "core/node/scan_amender.h"}

@@ -5,9 +5,9 @@
 #include "core/base/errors.h"
 #include "core/base/rack_directory.h"
 #include "core/base/standard_descriptors.h"
-#include "core/fabric/native/native_fabric.h"
-#include "core/fabric/tcp/tcp_fabric.h"
 #include "core/fabric/transport/file/file_fabric.h"
+#include "core/fabric/transport/native/native_fabric.h"
+#include "core/fabric/transport/tcp/tcp_fabric.h"
 #include "core/pool/pool_counters.h"
 #include "core/pool/pool_migration.h"
 

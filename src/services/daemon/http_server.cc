@@ -1,6 +1,6 @@
 #include "services/daemon/http_server.h"
 
-#include "core/fabric/tcp/endpoint.h"
+#include "core/fabric/transport/tcp/endpoint.h"
 // That header must precede those of Boost.
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>

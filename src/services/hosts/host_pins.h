@@ -1,7 +1,7 @@
 // The pins that a failed host has left in a native pool.
 #pragma once
 
-#include "core/fabric/native/native_fabric.h"
+#include "core/fabric/transport/native/native_fabric.h"
 #include "core/layout/layout.h"
 
 namespace rackpool::hosts {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "core/base/worker.h"
-#include "core/fabric/native/host_fencer.h"
+#include "core/fabric/transport/native/host_fencer.h"
 #include "services/hosts/fence_agent.h"
 #include "services/hosts/host_pins.h"
 

@@ -1,6 +1,6 @@
 #include "services/pool_process/client_connection.h"
 
-#include "core/fabric/tcp/tls_engine.h"
+#include "core/fabric/transport/tcp/tls_engine.h"
 #include "services/pool_process/client_session.h"
 
 #include <boost/asio/io_context.hpp>

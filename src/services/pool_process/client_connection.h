@@ -1,7 +1,7 @@
 // The pool process's I/O for one connection.
 #pragma once
 
-#include "core/fabric/tcp/endpoint.h"
+#include "core/fabric/transport/tcp/endpoint.h"
 #include "services/pool_process/pool_service.h"
 
 namespace rackpool::tcp {

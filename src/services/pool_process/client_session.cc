@@ -1,7 +1,7 @@
 #include "services/pool_process/client_session.h"
 
 #include "core/base/errors.h"
-#include "core/fabric/tcp/sparse_lines.h"
+#include "core/fabric/transport/tcp/sparse_lines.h"
 
 namespace rackpool::tcp {
 namespace {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "core/fabric/tcp/byte_queue.h"
-#include "core/fabric/tcp/protocol.h"
+#include "core/fabric/transport/tcp/byte_queue.h"
+#include "core/fabric/transport/tcp/protocol.h"
 #include "services/pool_process/pool_service.h"
 
 namespace rackpool::tcp {

@@ -10,7 +10,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
-#include "core/fabric/native/server_claim.h"
+#include "core/fabric/transport/native/server_claim.h"
 #include "services/hosts/host_pins.h"
 
 namespace rackpool::native {

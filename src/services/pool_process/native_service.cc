@@ -5,7 +5,7 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/executor/kill_timer.h"
-#include "core/fabric/native/mailbox_server.h"
+#include "core/fabric/transport/native/mailbox_server.h"
 #include "services/hosts/host_supervisor.h"
 #include "services/pool_process/executor_supervisor.h"
 

@@ -2,7 +2,7 @@
 
 #include "core/base/cores.h"
 #include "core/base/errors.h"
-#include "core/fabric/tcp/spin_policy.h"
+#include "core/fabric/transport/spin_policy.h"
 #include "services/pool_process/client_connection.h"
 
 #include <boost/asio/executor_work_guard.hpp>

@@ -3,7 +3,7 @@
 #include <iostream>
 
 #include "core/base/units.h"
-#include "core/fabric/tcp/credentials.h"
+#include "core/fabric/transport/tcp/credentials.h"
 #include "core/pool/stored_pool.h"
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"

@@ -1,7 +1,7 @@
 #include "tools/rack/node_pins.h"
 
 #include "core/base/errors.h"
-#include "core/fabric/native/device_alias.h"
+#include "core/fabric/transport/native/device_alias.h"
 #include "services/hosts/host_pins.h"
 #include "services/mount/fuse/keeper.h"
 #include "services/mount/layers/device_mapper.h"

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "core/fabric/native/host_table.h"
+#include "core/fabric/transport/native/host_table.h"
 #include "simulator/engine/simulated_pool.h"
 
 namespace rackpool::simulation {

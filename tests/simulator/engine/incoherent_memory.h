@@ -13,7 +13,7 @@
 #include <unordered_map>
 
 #include "core/base/file_descriptor.h"
-#include "core/fabric/native/host.h"
+#include "core/fabric/transport/native/host.h"
 #include "simulator/engine/random.h"
 #include "simulator/engine/recorder.h"
 

@@ -2,7 +2,7 @@
 // between the operations of a batch, and between the words of an uncached line.
 #pragma once
 
-#include "core/fabric/tcp/pacer.h"
+#include "core/fabric/transport/tcp/pacer.h"
 #include "simulator/engine/simulated_pool.h"
 #include "simulator/engine/simulated_runtime.h"
 

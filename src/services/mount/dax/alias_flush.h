@@ -6,7 +6,7 @@
 // pipe references.
 #pragma once
 
-#include "core/fabric/native/device_alias.h"
+#include "core/fabric/transport/native/device_alias.h"
 #include "services/mount/layers/device_mapper.h"
 
 namespace rackpool::mount {

@@ -15,7 +15,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
-#include "core/fabric/native/device_alias.h"
+#include "core/fabric/transport/native/device_alias.h"
 #include "services/mount/layers/device_mapper.h"
 #include "services/mount/layers/mount_layout.h"
 

@@ -1,7 +1,7 @@
 #include "core/fabric/transport/ring/request_ring.h"
 
 #include "core/base/running_time.h"
-#include "core/fabric/tcp/spin_policy.h"
+#include "core/fabric/transport/spin_policy.h"
 
 namespace rackpool::ring {
 namespace {
@@ -22,7 +22,7 @@ constexpr Duration kMinSleepDuration = 1ms;
 constexpr Duration kMaxSleepDuration = 50ms;
 
 // For the data rings of one host, where a sleeping thread is woken by its response.
-thread_local tcp::SpinPolicy data_spin_policy(100us, /*should_yield=*/false);
+thread_local SpinPolicy data_spin_policy(100us, /*should_yield=*/false);
 
 }  // namespace
 

@@ -4,9 +4,9 @@
 
 #include "core/base/worker.h"
 #include "core/fabric/executor/executor.h"
-#include "core/fabric/tcp/spin_policy.h"
 #include "core/fabric/transport/ring/redo_log.h"
 #include "core/fabric/transport/ring/ring_poller.h"
+#include "core/fabric/transport/spin_policy.h"
 
 namespace rackpool::ring {
 
@@ -117,7 +117,7 @@ class RingServer {
   bool has_ended_port_ = false;
 
   std::uint64_t busy_round_count_ = 0;
-  tcp::SpinPolicy spin_policy_;
+  SpinPolicy spin_policy_;
   // For polling: set while no request has arrived since then.
   std::optional<TimePoint> idle_start_;
   bool has_slept_ = true;
