@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -103,3 +104,21 @@ def test_owner_starts_a_file_that_root_has_restored(unprivileged_rack):  # noqa:
     Rack(rack.directory).run_command("restore", pool_file)
     assert start_rack(rack, pool_file, "tcp").get_value("key") == b"saved"
     rack.run_command("down", reap_timeout=0)
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_older_copy_in_a_running_pool_fences_its_nodes_before_their_leases_end(
+        create_rack, tmp_path, transport):
+    pool_file = tmp_path / "pool"
+    rack = create_rack().start_nodes(1, "16MiB", None, pool_file=pool_file, transport=transport,
+                                     renew_deadline="60s", tick_interval="10ms")
+    rack.put_value("key", b"old")
+    contents = pool_file.read_bytes()
+    rack.put_value("key", b"new")
+    with pool_file.open("r+b") as file:
+        file.write(contents)
+    time.sleep(1)
+    try:
+        assert rack.run_command("get", "key", check=False).returncode != 0
+    finally:
+        rack.run_command("fault", "kill", "--all")

@@ -216,6 +216,19 @@ void RingServer::wake_waiters() {
 
 bool RingServer::commit_progress() {
   if (options_.record_progress()) return true;
+  // Nodes load the older contents until their port words change. The copy reaches those words after
+  // the round count, so they are stored repeatedly.
+  constexpr int kRepetitionCount = 100;
+  for (int count = 0; count < kRepetitionCount && !is_pool_stale(); ++count) {
+    for (std::uint32_t id = 0; id < options_.geometry.port_count; ++id) {
+      const PortWord port = device_.load_port(NodeId{id});
+      if (port.state != PortState::attached) continue;
+      model_.store_word(device_.get_address(Geometry::get_port_offset(NodeId{id})),
+                        PortWord{port.incarnation, PortState::detached}.encode());
+    }
+    model_.fence_stores();
+    options_.runtime.sleep_for(std::chrono::milliseconds(1));
+  }
   is_pool_stale_.store(true);
   thread_.request_stop();
   return false;
