@@ -46,7 +46,8 @@ def test_rack_keeps_every_promise(tmp_path, transport, node_count):
                          "--duration", "15s", "--operations-per-s", OPERATIONS_PER_S)
     assert {check["result"] for check in report["checks"].values()} == {"ok"}
     missing_faults = [kind for kind, count in report["faults"].items() if count == 0]
-    assert missing_faults == {"file": ["pool-restart"], "tcp": ["executor"], "native": []}[transport]
+    impossible_faults = {"file": ["pool-restart"], "tcp": ["executor"], "native": []}
+    assert missing_faults == impossible_faults[transport]
 
 
 @pytest.mark.parametrize("transport", ["file", "tcp"])

@@ -63,7 +63,10 @@ bool DeadlineChecker::check_fenced(Incarnation incarnation, Duration failure_tim
 void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_time) {
   const NodeHealth& node = nodes_[to_integer(get_node_id(incarnation))];
   const bool has_peer = std::ranges::any_of(nodes_, [&](const NodeHealth& peer) {
-    return &peer != &node && (peer.is_attached || peer.detach_time >= resume_time);
+    // The port word of a node behind a cut link stays attached until its revocation.
+    const PortWord port = pool_.get_device().load_port(NodeId(&peer - nodes_.data()));
+    return &peer != &node &&
+           (port.state == PortState::attached || peer.port_change_time >= resume_time);
   });
   if (!is_enabled_ || !node.is_healthy_since(resume_time) ||
       node.last_clock_fault_end >= node.attach_time) {
@@ -101,6 +104,7 @@ bool DeadlineChecker::is_fence_justified(const NodeHealth& victim, Incarnation a
 void DeadlineChecker::handle_port_change(Incarnation incarnation, PortState state,
                                          Incarnation actor) {
   NodeHealth& node = nodes_[to_integer(get_node_id(incarnation))];
+  node.port_change_time = scheduler_.get_time();
   if (state == PortState::attached) {
     node.incarnation = incarnation;
     node.is_attached = true;
@@ -109,7 +113,6 @@ void DeadlineChecker::handle_port_change(Incarnation incarnation, PortState stat
     return;
   }
   if (node.incarnation != incarnation || !std::exchange(node.is_attached, false)) return;
-  node.detach_time = scheduler_.get_time();
   if (!is_enabled_) return;
   RACKPOOL_COUNT_CASE("deadlines.justified_fence");
   if (is_fence_justified(node, actor)) return;

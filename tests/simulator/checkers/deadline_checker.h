@@ -47,7 +47,7 @@ class DeadlineChecker final : public PoolObserver {
     Incarnation incarnation = Incarnation::none;
     bool is_attached = false;
     Duration attach_time{};
-    Duration detach_time = Duration::min();
+    Duration port_change_time = Duration::min();
     // When the latest attempt to join began, and when the one that created `incarnation` did.
     Duration last_join_start{};
     Duration lease_start{};
