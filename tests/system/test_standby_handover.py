@@ -1,5 +1,6 @@
 """Of the pool processes of a native pool file, only the last one synchronises it."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -11,7 +12,7 @@ from rack_driver import is_running, needs_root, wait_until
 from stored_files import CLEAN_STATE, get_session_record, read_superblock
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
 from test_lost_pages import take_token
-from test_native_failover import is_serving
+from test_native_failover import find_executor, is_serving
 
 
 def start_pool_processes(create_rack, pool_file):
@@ -100,3 +101,20 @@ def test_takeover_preserves_a_write_back_error(disk, create_rack, is_killed):
         assert not is_synchronised(pool_file)
         results = [rack.run_command("down", check=False) for rack in (node, server, standby)]
         assert "failed writes" in results[-1].stderr
+
+
+@pytest.mark.deadline
+def test_down_of_a_killed_pool_process_leaves_the_pool_to_a_slow_standby(create_rack, tmp_path):
+    pool_file = tmp_path / "pool"
+    server, standby = start_pool_processes(create_rack, pool_file)
+    node = create_rack()
+    node.run_command("node", "--detach", node=0, pool_file=pool_file)
+    incarnation, executor_pid = node.get_node_status(0)["incarnation"], find_executor(standby)
+    os.kill(executor_pid, signal.SIGSTOP)
+    server.run_command("fault", "kill", "--pool")
+    with server.spawn_command("down", reap_timeout=0):
+        time.sleep(0.15)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(executor_pid, signal.SIGCONT)
+    node.put_value("key", b"saved")
+    assert node.get_node_status(0)["incarnation"] == incarnation

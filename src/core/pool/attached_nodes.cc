@@ -12,6 +12,7 @@
 #include "core/layout/layout.h"
 #include "core/locks/grant_canary.h"
 #include "core/membership/lease_timing.h"
+#include "core/pool/exited_nodes.h"
 #include "core/pool/pool_counters.h"
 
 namespace rackpool {
@@ -168,6 +169,7 @@ Status AttachedNodes::fence_remaining_applications() const {
   RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));
   Status status;
   if (!incarnations.empty()) {
+    wait_for_next_executor(file);
     if (file.get_geometry().is_native == 0 ? has_daemon(file, incarnations) : file.has_writer())
       return {};
     status = detach_mapped_nodes(file, [&] { return write_detached_ports_in_session(file); });

@@ -71,6 +71,14 @@ tl::unexpected<Error> make_signal_timeout_error(std::string_view signal_name) {
                                 " after ", signal_name));
 }
 
+// A native pool process's executor is its child, which exits after it and holds this lock.
+void wait_for_executor(const ProcessLayout& pool_process) {
+  const FileDescriptor directory(::open(pool_process.directory.c_str(), O_RDONLY | O_CLOEXEC));
+  const TimePoint deadline = Clock::now() + kLeaveTimeout;
+  while (directory && ::flock(directory.get(), LOCK_EX | LOCK_NB) != 0 && Clock::now() < deadline)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
 mount::ContainerSelection select_all_containers(const daemon::RackLayout& rack) {
   mount::ContainerSelection selection;
   for (const NodeId node_id : list_local_nodes(rack)) {
@@ -178,6 +186,7 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   }
   for (const NodeId node_id : pinning_ids) release_unmounted_pins(rack, node_id);
   RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
+  wait_for_executor(rack.get_pool_process());
   if (!options.keeps_pool) RACKPOOL_TRY(remove_memory_pool(rack.directory));
   Status persistence = end_interrupted_session(rack.directory / "pool");
   RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy, options.keeps_pool));
