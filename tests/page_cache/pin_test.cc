@@ -75,11 +75,6 @@ class PinTest : public RackFixture {
         << std::string(size, '\0');
   }
 
-  void zero_page(PoolOffset offset) const {
-    zero_bytes(PoolOffset{to_integer(offset) / kDevicePageBytes * kDevicePageBytes},
-               kDevicePageBytes);
-  }
-
   static void fill_pool_with_values(Session& session) {
     const std::string value = make_value(1, 500'000);
     Result<Version> version;
@@ -156,8 +151,7 @@ TEST_F(PinTest, ReleaseRemovesThePinsOfALostPlane) {
   const Layout layout = get_layout(session);
   const std::array offsets{get_or_throw(insert_and_pin(session, kHost, 0))};
   for (std::uint64_t seed = 1; seed < 100; ++seed) insert_page(session, seed);
-  zero_page(layout.pin_planes);
-  zero_page(PoolOffset{to_integer(layout.index.offset) - 1});
+  zero_bytes(layout.pin_planes, layout.index.offset - layout.pin_planes);
   EXPECT_GT(get_status().pinned_bytes, 2 * kMebibyte);
   EXPECT_THAT(insert_and_pin(session, kOtherHost, 0), FailsWith(ErrorCode::conflict));
   ASSERT_THAT(release_pins(session, kHost, offsets), IsOk());

@@ -68,6 +68,27 @@ def zero_page(path, offset):
         file.write(bytes(min(PAGE_BYTES, path.stat().st_size - offset)))
 
 
+def round_up(value, multiple):
+    return -(-value // multiple) * multiple
+
+
+class PoolPositions:
+    """Byte positions in a pool file, as in docs/formats.md."""
+
+    def __init__(self, path):
+        with path.open("rb") as file:
+            (self.port_count, self.segment_count, segment_shift, control_bytes, spare_port_count,
+             spare_segment_count) = struct.unpack("<24x4Q200x2Q", file.read(272))
+        port_capacity = self.port_count + spare_port_count
+        control_offset = (port_capacity * (64 + 256)
+                          + round_up((self.segment_count + spare_segment_count) * 8, 64))
+        self.segments = path.stat().st_size - PAGE_BYTES - (self.segment_count << segment_shift)
+        self.port_words = self.segments - round_up(control_offset + control_bytes,
+                                                   1 << segment_shift)
+        self.control_words = self.port_words + control_offset
+        self.control_end = self.control_words + control_bytes
+
+
 class Machine:
     """A mount namespace with an empty /dev/shm. `program` runs the `rackpool` command in it."""
 

@@ -10,20 +10,15 @@ import pytest
 from known_issue_fixtures import provide_clients  # noqa: F401
 from rack_application import Application
 from rack_driver import BUILD_DIRECTORY, IS_SANITIZED, is_running
-from stored_files import copy_file
+from stored_files import PoolPositions, copy_file
 from test_lock_command import get_supervisor_pid, start_holder
-from test_lock_records import round_up
 
 CLIENT_SOURCE = "configured_node_id.cc"
 
 
 def is_port_attached(pool_file, node_id):
-    """See docs/formats.md."""
-    contents = pool_file.read_bytes()
-    port_count, segment_count, shift, control_bytes = struct.unpack_from("<4Q", contents, 24)
-    control_end = port_count * (64 + 256) + round_up(segment_count * 8, 64) + control_bytes
-    end = round_up(control_end, 1 << shift) + (segment_count << shift)
-    [word] = struct.unpack_from("<Q", contents, len(contents) - 4096 - end + 64 * node_id)
+    [word] = struct.unpack_from("<Q", pool_file.read_bytes(),
+                                PoolPositions(pool_file).port_words + 64 * node_id)
     return word >> 36 == 1
 
 

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import struct
 import time
 from contextlib import closing
 
@@ -10,6 +9,7 @@ import pytest
 
 from rack_application import Application
 from rack_driver import BUILD_DIRECTORY, IS_SANITIZED, is_running
+from stored_files import PoolPositions
 from test_lock_command import get_supervisor_pid, start_holder
 from test_lock_supervision import assert_dead_before_next_holder
 
@@ -23,17 +23,10 @@ def start_rack(rack, pool_file):
     return rack.start_nodes(2, "16MiB", pool_file=pool_file, lock_capacity=LOCK_CAPACITY)
 
 
-def round_up(size, alignment):
-    return -(-size // alignment) * alignment
-
-
 def find_lock_ranges(pool_file, includes_extensions):
     """Returns the positions and sizes of the grants, and of the word of the pool's only lock."""
     contents = pool_file.read_bytes()
-    port_count, segment_count, shift, control_bytes = struct.unpack_from("<4Q", contents, 24)
-    control = port_count * (64 + 256) + round_up(segment_count * 8, 64)
-    end = round_up(control + control_bytes, 1 << shift) + (segment_count << shift)
-    grants = len(contents) - 4096 - end + control + REPLICATED_BYTES
+    grants = PoolPositions(pool_file).control_words + REPLICATED_BYTES
     # The canaries of a new pool name no holder.
     [position] = [position for position in range(grants, grants + TABLE_BYTES, 8)
                   if any(contents[position:position + 4])]

@@ -8,8 +8,8 @@ from ctypes import addressof, byref, c_size_t, c_uint64
 import pytest
 
 from rack_driver import EXIT_CORRUPT, IS_SANITIZED
+from stored_files import PoolPositions
 from test_consistent_export import Key, Ledger, Write
-from test_lock_records import round_up
 
 POOL_BYTES = 16 << 20
 TRAILER_BYTES = 4096
@@ -17,15 +17,13 @@ LINE_NUMBER_MASK = (1 << 38) - 1
 FINGERPRINT_SHIFT = 48
 
 
-def find_slot(contents, value):
+def find_slot(pool_file, value):
     """Returns the file offset and the word of the slot that references `value`.
 
     `value` must start in the first line of its block. See docs/formats.md for the layout.
     """
-    port_count, segment_count, shift, control_bytes = struct.unpack_from("<4Q", contents, 24)
-    segments_offset = len(contents) - TRAILER_BYTES - (segment_count << shift)
-    control_end = port_count * (64 + 256) + round_up(segment_count * 8, 64) + control_bytes
-    pool_offset = segments_offset - round_up(control_end, 1 << shift)
+    contents, positions = pool_file.read_bytes(), PoolPositions(pool_file)
+    pool_offset, segments_offset = positions.port_words, positions.segments
     line_number = (contents.index(value, segments_offset) - pool_offset) // 64
     words = memoryview(contents)[pool_offset:segments_offset].cast("Q")
     slots = [(pool_offset + 8 * index, word) for index, word in enumerate(words)
@@ -39,7 +37,7 @@ def test_overwritten_fingerprint_is_not_absent_after_restore(make_rack, tmp_path
     rack = make_rack(1, "16MiB", pool_file=pool_file)
     rack.put_value("key", value)
     rack.run_command("down", "--keep-pool")
-    offset, word = find_slot(pool_file.read_bytes(), value)
+    offset, word = find_slot(pool_file, value)
     # Eight bits change, and the fingerprint stays nonzero.
     mask = 0x00FF if word >> FINGERPRINT_SHIFT != 0x00FF else 0xFF00
     with open(pool_file, "r+b") as file:

@@ -1,11 +1,11 @@
 """An application's stray stores into its own mappings."""
 
-import struct
 import time
 
 import pytest
 
 from known_issue_fixtures import provide_clients  # noqa: F401
+from stored_files import PoolPositions
 
 CLIENT_SOURCE = "stray_stores.cc"
 INDEX_CAPACITY, LOCK_CAPACITY = 2000, 1024
@@ -13,26 +13,13 @@ POINTER_VALUE = 0x7F3A5C012340
 PAGE_BYTES, LINE_BYTES, FAULT_WORD_OFFSET = 4096, 64, 16
 
 
-def round_up(value, multiple):
-    return -(-value // multiple) * multiple
-
-
-class PoolFile:
+class PoolFile(PoolPositions):
     """The byte positions of the parts that docs/formats.md describes."""
 
     def __init__(self, rack):
         self.path = rack.directory / "pool"
-        with self.path.open("rb") as file:
-            self.port_count, self.segment_count, segment_shift, control_bytes = struct.unpack(
-                "<24x4Q", file.read(56))
-        control_offset = (self.port_count * (LINE_BYTES + 256)
-                          + round_up(self.segment_count * 8, LINE_BYTES))
-        end_offset = (round_up(control_offset + control_bytes, 1 << segment_shift)
-                      + (self.segment_count << segment_shift))
-        self.port_words = self.path.stat().st_size - PAGE_BYTES - end_offset
-        self.control_words = self.port_words + control_offset
+        super().__init__(self.path)
         self.segment_words = self.control_words + (3 * 66 + LOCK_CAPACITY // 2 + 1) * LINE_BYTES
-        self.control_end = self.control_words + control_bytes
         self.index = self.control_end - INDEX_CAPACITY * 16
 
     def read_words(self, begin, end):

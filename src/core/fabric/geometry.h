@@ -166,23 +166,32 @@ struct Geometry {
   std::array<std::uint64_t, 23> parameters{};
   // 1 if the pool is for the native back end, and 0 if it is for those that simulate the cache.
   std::uint64_t is_native = 0;
+  // Each table in the address space has this many unused entries after those of the existing ports
+  // and segments, so that no offset changes when either count grows. Nothing accesses them.
+  std::uint64_t spare_port_count = 0;
+  std::uint64_t spare_segment_count = 0;
 
   [[nodiscard]] std::uint64_t get_segment_bytes() const {
     return std::uint64_t{1} << segment_shift;
+  }
+  [[nodiscard]] std::uint64_t get_port_capacity() const { return port_count + spare_port_count; }
+  [[nodiscard]] std::uint64_t get_segment_capacity() const {
+    return segment_count + spare_segment_count;
   }
   // Each port word has a line of its own.
   [[nodiscard]] static PoolOffset get_port_offset(NodeId node_id) {
     return PoolOffset{to_integer(node_id) * kLineBytes};
   }
   [[nodiscard]] PoolOffset get_permission_offset(SegmentId segment) const {
-    return PoolOffset{port_count * kLineBytes + to_integer(segment) * kWordBytes};
+    return PoolOffset{get_port_capacity() * kLineBytes + to_integer(segment) * kWordBytes};
   }
   [[nodiscard]] PoolOffset get_record_offset(NodeId node_id) const {
-    return get_permission_offset(SegmentId{0}) + round_up(segment_count * kWordBytes, kLineBytes) +
+    return get_permission_offset(SegmentId{0}) +
+           round_up(get_segment_capacity() * kWordBytes, kLineBytes) +
            to_integer(node_id) * kRecordBytes;
   }
   [[nodiscard]] PoolOffset get_control_offset() const {
-    return get_record_offset(NodeId{0}) + port_count * kRecordBytes;
+    return get_record_offset(NodeId{0}) + get_port_capacity() * kRecordBytes;
   }
   // Segments are aligned to their size.
   [[nodiscard]] PoolOffset get_segment_offset(SegmentId segment) const {

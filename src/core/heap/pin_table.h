@@ -28,7 +28,8 @@ class PinTable {
   // A plane has a word for each segment, with a bit for each of kNodesPerPinPlane nodes.
   [[nodiscard]] PoolOffset get_word_offset(std::uint64_t plane, SegmentId segment) const {
     return layout_.pin_planes +
-           (plane * round_up(layout_.geometry.segment_count, kWordsPerLine) + to_integer(segment)) *
+           (plane * round_up(layout_.geometry.get_segment_capacity(), kWordsPerLine) +
+            to_integer(segment)) *
                kWordBytes;
   }
   // Returns the bits of the nodes of `plane` whose pins count. Load it after the plane's words.

@@ -31,6 +31,8 @@ inline constexpr std::uint8_t kRetiredLabel = 32;
 // A closed segment that nobody may reopen, because a destination holds copies of all its values.
 // The summary omits this bit.
 inline constexpr std::uint8_t kVictimLabel = 64;
+// Reserved, and not set so far: the segment holds buckets of a further index level.
+inline constexpr std::uint8_t kIndexLabel = 128;
 
 [[nodiscard]] constexpr std::uint8_t get_label(ObjectKind kind, std::uint8_t extra_label = 0) {
   return (kind == ObjectKind::page ? kPageLabel : kValueLabel) | extra_label;

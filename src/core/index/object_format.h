@@ -30,7 +30,9 @@ struct [[gnu::may_alias, gnu::packed]] ObjectHeader {
   std::uint64_t is_unconditional : 1;
   // Whether a transaction published it.
   std::uint64_t is_atomic : 1;
-  std::uint64_t unused : 18;
+  // Reserved, and zero so far: whether an expiry time in the pool's time follows the header.
+  std::uint64_t has_expiry : 1;
+  std::uint64_t unused : 17;
   std::uint64_t sequence;
 
   // `object` is in private memory.

@@ -101,6 +101,10 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
   RACKPOOL_TRY(check_range("log2 of segment_bytes", geometry.segment_shift, 12, 30));
   RACKPOOL_TRY(
       check_range("the segment count", geometry.segment_count, kMinSegmentCount, kMaxSegmentCount));
+  RACKPOOL_TRY(check_range("spare_port_count", geometry.spare_port_count, 0,
+                           kMaxNodeCount - geometry.port_count));
+  RACKPOOL_TRY(check_range("spare_segment_count", geometry.spare_segment_count, 0,
+                           kMaxSegmentCount - geometry.segment_count));
   RACKPOOL_TRY(check_range("index_capacity", parameters.index_capacity, 1, kMaxIndexCapacity));
   RACKPOOL_TRY(check_range("lock_capacity", parameters.lock_capacity, 1, kMaxLockCapacity));
   RACKPOOL_TRY(check_range("fingerprint_bits", parameters.fingerprint_bits, 1, 16));
@@ -120,6 +124,12 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
 
 Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters) {
   Layout layout{.geometry = geometry, .parameters = parameters};
+  const std::uint64_t port_capacity = geometry.get_port_capacity();
+  const std::uint64_t segment_capacity = geometry.get_segment_capacity();
+  const std::uint64_t plane_capacity =
+      parameters.pin_plane_count == 0
+          ? 0
+          : count_pin_planes(parameters.node_count + geometry.spare_port_count);
   PoolOffset next = geometry.get_control_offset();
   const auto reserve_bytes = [&next](std::uint64_t bytes) {
     return std::exchange(next, next + round_up(bytes, kLineBytes));
@@ -136,12 +146,13 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   reserve_bytes(2 * layout.replica_stride_bytes);
   layout.lock_grants = reserve_bytes(2 * count_buckets(parameters.lock_capacity) * kLineBytes);
   layout.signals = reserve_bytes(to_integer(Signal::count) * kWordBytes);
-  layout.segment_words = reserve_bytes(geometry.segment_count * kSegmentWordCount * kWordBytes);
-  layout.segment_usage = reserve_bytes(geometry.segment_count * kUsageWordCount * kWordBytes);
-  layout.load_history_entry_count =
-      2 * geometry.segment_count *
-      std::max<std::uint64_t>(2, geometry.get_segment_bytes() / kMebibyte);
-  layout.load_history = reserve_bytes(kLineBytes + layout.load_history_entry_count * kWordBytes);
+  layout.segment_words = reserve_bytes(segment_capacity * kSegmentWordCount * kWordBytes);
+  layout.segment_usage = reserve_bytes(segment_capacity * kUsageWordCount * kWordBytes);
+  const std::uint64_t history_entries_per_segment =
+      2 * std::max<std::uint64_t>(2, geometry.get_segment_bytes() / kMebibyte);
+  layout.load_history_entry_count = geometry.segment_count * history_entries_per_segment;
+  layout.load_history =
+      reserve_bytes(kLineBytes + segment_capacity * history_entries_per_segment * kWordBytes);
   layout.tenant_bucket_count = std::clamp<std::uint64_t>(
       parameters.index_capacity / kKeysPerTenantBucket, 2, kMaxTenantBucketCount);
   layout.tenants = reserve_bytes(layout.tenant_bucket_count * kTenantBucketBytes);
@@ -149,12 +160,12 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.load_locks = reserve_buckets(parameters.lock_capacity);
   layout.load_progress = reserve_bytes(layout.load_locks.bucket_count * kLineBytes);
   layout.lock_names = reserve_bytes(layout.locks.bucket_count * kLineBytes);
-  layout.recovery_words = reserve_bytes(geometry.port_count * kWordBytes);
-  layout.pin_hosts = reserve_bytes(parameters.pin_plane_count * kNodesPerPinPlane * kWordBytes);
-  layout.transactions =
-      reserve_bytes(geometry.port_count * kTransactionsPerPort * kTransactionBytes);
-  layout.pin_planes = reserve_bytes(parameters.pin_plane_count *
-                                    round_up(geometry.segment_count * kWordBytes, kLineBytes));
+  layout.root_extension = reserve_bytes(kRootExtensionBytes);
+  layout.recovery_words = reserve_bytes(port_capacity * kWordBytes);
+  layout.pin_hosts = reserve_bytes(plane_capacity * kNodesPerPinPlane * kWordBytes);
+  layout.transactions = reserve_bytes(port_capacity * kTransactionsPerPort * kTransactionBytes);
+  layout.pin_planes =
+      reserve_bytes(plane_capacity * round_up(segment_capacity * kWordBytes, kLineBytes));
   layout.index = reserve_buckets(parameters.index_capacity);
   layout.index.empty_word = parameters.empty_slot_word;
   layout.data_begin = geometry.get_segment_offset(SegmentId{0});
@@ -206,6 +217,11 @@ Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
       .is_native = options.is_native ? 1U : 0U,
   };
   RACKPOOL_TRY(check_parameters(geometry, parameters));
+  geometry.spare_port_count = std::min((tuning.growth_factor - 1) * options.node_count,
+                                       kMaxNodeCount - geometry.port_count);
+  geometry.spare_segment_count = std::min({tuning.growth_factor * geometry.segment_count,
+                                           kMaxSegmentCount, kMaxPoolBytes / segment_bytes}) -
+                                 geometry.segment_count;
   geometry.control_bytes = compute_control_bytes(compute_layout(geometry, parameters));
   std::memcpy(geometry.parameters.data(), &parameters, sizeof parameters);
   return geometry;

@@ -26,6 +26,10 @@ inline constexpr std::uint64_t kTransactionBytes = 25 * kLineBytes;
 // combined with the slot's position. See journal/decisions/lost-index-memory.md.
 inline constexpr std::uint64_t kEmptySlotWord = 0x3fed'2c6b'a597;
 
+// Three lines for the replicas of the pool's time, one for each of three further index levels, and
+// a word for each of 1,024 shards.
+inline constexpr std::uint64_t kRootExtensionBytes = 6 * kLineBytes + 1024 * kWordBytes;
+
 // The host word of a node without pins; see core/heap/pin_table.h.
 inline constexpr std::uint64_t kNoPinHostWord = 0x7473'6f68'206f'6e00;
 // Every change count of core/index/transaction_format.h starts here. A lower one has lost its
@@ -77,6 +81,8 @@ struct FormatTuning {
   std::uint64_t fingerprint_bits = 16;
   // Zero lets a test leave a huge index unwritten, which then cannot detect lost memory.
   std::uint64_t empty_slot_word = kEmptySlotWord;
+  // By how much the tables let the pool size and the node count grow, within the format's limits.
+  std::uint64_t growth_factor = 16;
   // A native pool always has pins.
   bool has_pins = false;
   // Allocates no block of the pool file in advance, so that the pool may exceed its file system.
@@ -165,6 +171,9 @@ struct Layout {
   BucketArray load_locks;
   // One progress counter for each word of `load_locks`.
   PoolOffset load_progress;
+  // Zero, and not used yet: kRootExtensionBytes for the pool's time, the index's further levels and
+  // the shards. See docs/formats.md.
+  PoolOffset root_extension;
   // One word for each port; see core/recovery/rollback.h.
   PoolOffset recovery_words;
   // The descriptors of core/index/transaction_table.h.

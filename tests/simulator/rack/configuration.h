@@ -103,7 +103,8 @@ struct WorkloadOptions {
 struct Configuration {
   std::uint64_t seed = 0;
   PoolOptions pool;
-  FormatTuning format;
+  // Every run allocates its pool, so the tables have no spare entries.
+  FormatTuning format{.growth_factor = 1};
   Tuning tuning;
   std::size_t cache_bytes = 0;
   std::uint64_t initial_epoch = 0;

@@ -35,6 +35,8 @@ Status validate_geometry(const Geometry& geometry) {
       geometry.pool_id != 0 && geometry.port_count >= 1 && geometry.port_count <= kMaxNodeCount &&
       geometry.segment_shift >= 6 && geometry.segment_shift <= 31 && geometry.segment_count >= 1 &&
       geometry.segment_count < std::uint64_t{1} << 32 && geometry.control_bytes < kMaxBytes &&
+      geometry.spare_port_count <= kMaxNodeCount - geometry.port_count &&
+      geometry.spare_segment_count < std::uint64_t{1} << 32 &&
       to_integer(geometry.get_end_offset()) <= kMaxBytes;
   if (is_valid) return {};
   return make_error(
