@@ -94,9 +94,27 @@ class IndexRepair {
     if (!is_well_formed_slot(layout_, offset, slot.get_word())) return true;
     if (slot.is_tentative() || slot.is_destroyed()) return false;
     PrefixBuffer buffer;
-    const std::optional<Probe> probe =
-        parse_key(layout_, ObjectKind::value, slot.get_offset(), load_prefix(port_, slot, buffer));
-    return probe && probe->buckets.contains(offset) != (probe->tag == slot.get_tag());
+    const Bytes prefix = load_prefix(port_, slot, buffer);
+    const auto probe = parse_key(layout_, ObjectKind::value, slot.get_offset(), prefix);
+    if (!probe || !probe->buckets.contains(offset)) return probe && probe->tag == slot.get_tag();
+    const SizeClass size_class =
+        get_size_class(ObjectHeader::decode(prefix.data()).get_object_bytes());
+    return probe->tag != slot.get_tag() && size_class == slot.get_size_class() &&
+           !try_mark_key(*probe);
+  }
+
+  // For an object that a slot of its bucket references under another tag. Either that tag is
+  // damaged, or the slot is old. Unless the object's key has a slot, it gets a destroyed one.
+  bool try_mark_key(const Probe& probe) {
+    std::array<std::uint64_t, kPairSlotCount> words{};
+    port_.load_word_lines(probe.buckets.lines, words);
+    if (match_tag(words, probe.tag) != 0) return true;
+    for (std::size_t position = 0; position < kPairSlotCount; ++position) {
+      const PoolOffset offset = probe.buckets.get_slot_offset(position);
+      if (words[position] == layout_.get_empty_word(offset))
+        return store_slot(offset, Slot(probe.tag, {}, {}).to_destroyed()).has_value();
+    }
+    return false;
   }
 
   Slot verify_slot(PoolOffset offset, Slot slot) {
