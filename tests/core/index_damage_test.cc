@@ -7,8 +7,8 @@
 #include "core/fabric/link.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/index/bucket_check.h"
-#include "core/node/damaged_slots.h"
-#include "core/pool/pool_counters.h"
+#include "core/node/access.h"
+#include "core/pool/creation/initial_words.h"
 #include "core/rack_fixture.h"
 #include "page_cache/page_fixture.h"
 
@@ -145,10 +145,10 @@ TEST_P(LostIndexTest, RepairGivesUpOnlyTheLostKeys) {
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
   put_keys(session);
-  EXPECT_EQ(get_or_throw(erase_damaged_slots(session)), 0);
+  EXPECT_EQ(get_or_throw(detail::Access::erase_damaged_slots(session)), 0);
   punch_hole(PoolOffset{round_up(to_integer(layout_.index.offset), 4096)}, 4096);
   const std::vector<std::string> lost_names = list_lost_keys(session);
-  EXPECT_EQ(get_or_throw(erase_damaged_slots(session)), 512);
+  EXPECT_EQ(get_or_throw(detail::Access::erase_damaged_slots(session)), 512);
   expect_consistent();
   for (const std::string& name : lost_names)
     ASSERT_THAT(session.put({"t", name}, to_bytes(name), kAbsent), IsOk());
@@ -253,7 +253,7 @@ TEST_F(DestroyedHeaderTest, NoTenantGetsItsBytesAndIntactValuesAreUnaffected) {
   EXPECT_EQ(get_answer(*session_, kDamagedKey), "corrupt");
 
   EXPECT_THAT(session_->erase(kDamagedKey), FailsWith(ErrorCode::corrupt, "rackpool repair"));
-  EXPECT_EQ(get_or_throw(erase_damaged_slots(*session_)), 1);
+  EXPECT_EQ(get_or_throw(detail::Access::erase_damaged_slots(*session_)), 1);
   EXPECT_EQ(get_answer(*session_, kDamagedKey), "not_found");
   EXPECT_EQ(get_answer(*session_, kAbsentKey), "not_found");
   EXPECT_EQ(get_answer(*session_, kIntactKey), "second value of b");
@@ -283,7 +283,7 @@ TEST_F(DestroyedHeaderTest, ItsKeyGetsANewSlotThatTheRepairKeeps) {
   // Otherwise a node that still caches the old object could return it.
   EXPECT_EQ(
       std::ranges::count_if(read_index(), [](auto word) { return Slot(word).is_destroyed(); }), 1);
-  EXPECT_EQ(get_or_throw(erase_damaged_slots(*session_)), 1);
+  EXPECT_EQ(get_or_throw(detail::Access::erase_damaged_slots(*session_)), 1);
   EXPECT_EQ(get_answer(*session_, kDamagedKey), "second value of a");
   expect_consistent();
 }

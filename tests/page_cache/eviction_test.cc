@@ -2,7 +2,7 @@
 #include "core/layout/layout.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
-#include "core/pool/pool_counters.h"
+#include "core/pool/creation/initial_words.h"
 #include "page_cache/page_fixture.h"
 
 namespace rackpool::test {

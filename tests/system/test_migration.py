@@ -20,13 +20,26 @@ RELEASED_BOOT_ID_OFFSET = 2048
 COLLIDING_NAMES = ("1497392", "1645094")
 
 
+def mark_as_used_in_this_boot(pool_file):
+    with pool_file.open("r+b") as file:
+        file.seek(RELEASED_BOOT_ID_OFFSET)
+        file.write(BOOT_ID_PATH.read_bytes().strip())
+
+
+def link_pool_file(rack, pool_file):
+    """Leaves the rack directory as a release does for one node."""
+    (rack.directory / "nodes/0").mkdir(parents=True)
+    (rack.directory / "nodes/rackpool.marker").write_text(
+        "RackPool created this directory and its parent.\n")
+    (rack.directory / "nodes/pool").symlink_to(pool_file)
+    (rack.directory / "pool").symlink_to("nodes/pool")
+
+
 @pytest.fixture(name="pool_file")
 def extract_pool_file(tmp_path):
     subprocess.run(["tar", "-xf", ARCHIVE, "--no-same-owner", "-C", tmp_path], check=True)
     # The fixture's rack was killed. These tests upgrade it without a restart of the machine.
-    with (tmp_path / "default/pool").open("r+b") as file:
-        file.seek(RELEASED_BOOT_ID_OFFSET)
-        file.write(BOOT_ID_PATH.read_bytes().strip())
+    mark_as_used_in_this_boot(tmp_path / "default/pool")
     return tmp_path / "default/pool"
 
 
@@ -53,11 +66,7 @@ def test_pool_process_serves_the_old_values(create_rack, pool_file):
 
 def test_no_command_converts_the_pool_of_a_node_that_is_cut_off(create_rack, pool_file):
     rack = create_rack()
-    (rack.directory / "nodes/0").mkdir(parents=True)
-    (rack.directory / "nodes/rackpool.marker").write_text(
-        "RackPool created this directory and its parent.\n")
-    (rack.directory / "nodes/pool").symlink_to(pool_file)
-    (rack.directory / "pool").symlink_to("nodes/pool")
+    link_pool_file(rack, pool_file)
     header = pool_file.read_bytes()[:16]
     # This lock is all that such a node of 6974bd1 holds.
     with (rack.directory / "nodes/0/process.lock").open("w") as lock_file:
@@ -108,6 +117,16 @@ def test_copy_from_before_the_migration_is_stale(create_machine_rack, tmp_path):
     copy_file(directory / "backup", directory / "pool")
     expect_refusal(rack, directory / "pool", "file", "is stale")
     expect_usable_after_restore(rack, directory / "pool", "file", token)
+
+
+@needs_root
+def test_down_saves_the_file_of_a_killed_rack(create_machine_rack, pool_file):  # noqa: F811
+    rack = create_machine_rack(has_new_boot_id=False)
+    link_pool_file(rack, pool_file)
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    assert pool_file.read_bytes()[8] == 2
+    rack = create_machine_rack().start_nodes(pool_file=pool_file)
+    assert rack.get_value("key-2", tenant="b") == b"5,5,5"
 
 
 @needs_root

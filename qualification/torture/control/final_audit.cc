@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "core/base/errors.h"
-#include "core/node/damaged_slots.h"
+#include "core/node/access.h"
 #include "qualification/torture/checks/history_checker.h"
 #include "qualification/torture/load/bulk_load.h"
 #include "rackpool/page_cache.h"
@@ -112,7 +112,7 @@ class PoolAudit {
     std::array<std::vector<std::uint32_t>, kShardCount> present_keys;
     RACKPOOL_TRY(run_shards(
         [&](KeyAudit& audit, std::uint8_t shard) { return audit.read_keys(present_keys[shard]); }));
-    RACKPOOL_TRY(erase_damaged_slots(session_.get_session()));
+    RACKPOOL_TRY(detail::Access::erase_damaged_slots(session_.get_session()));
     RACKPOOL_TRY(wait_for_pool([](const PoolStatus& status) {
       return std::ranges::all_of(status.nodes, [](const NodeStatus& node) {
         return node.state != NodeState::live || node.page_bytes == 0;

@@ -66,6 +66,11 @@ struct detail::Access {
       Node& node, std::uint64_t max_key_count,
       const std::function<Status(const KeyVisitor&)>& visit_keys);
 
+  // Empties each index slot that is malformed, or that references a value with a damaged header or
+  // key. Their keys then read as absent instead of corrupt. It is safe beside other nodes' writes.
+  // Returns the number of those slots. No read section of `session` may be open.
+  [[nodiscard]] static Result<std::uint64_t> erase_damaged_slots(Session& session);
+
   // Call it after `session` has acquired the lock `name`, outside a read section. It waits for the
   // extension of any holder that the pool has no record of, because the pool has lost memory or has
   // replaced another one. Fails with `timeout` on a stop request.

@@ -1,4 +1,4 @@
-#include "core/node/damaged_slots.h"
+// Gives up the values whose keys the pool can no longer tell.
 
 #include "core/index/bucket_check.h"
 #include "core/index/value_scanner.h"
@@ -40,9 +40,9 @@ bool erase_slot_if_damaged(Member& member, PoolOffset offset) {
 }  // namespace
 
 // The scan finds the damaged parts of the index in few round trips.
-Result<std::uint64_t> erase_damaged_slots(Session& session) {
+Result<std::uint64_t> detail::Access::erase_damaged_slots(Session& session) {
   RACKPOOL_TRY(session.check_attached());
-  detail::SessionState& state = detail::Access::get_state(session);
+  SessionState& state = get_state(session);
   Member& member = state.get_member();
   const ScanOptions options;
   std::uint64_t erased_count = 0;

@@ -14,6 +14,7 @@
 #include "core/locks/lock_grants.h"
 #include "core/node/access.h"
 #include "core/pool/consistency_check.h"
+#include "core/pool/creation/initial_words.h"
 #include "core/pool/open_fabric.h"
 #include "core/pool/pool_counters.h"
 #include "core/pool/port_repair.h"

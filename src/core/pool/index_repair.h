@@ -21,12 +21,4 @@ struct IndexContents {
 // damaged reads as corrupt. A page that is damaged, or shares its segment with a value, is erased.
 [[nodiscard]] Result<IndexContents> repair_index(const PoolFile& file, const Layout& layout);
 
-// Returns the permission of a full segment that waits for the recovery of the revoked `owner`.
-[[nodiscard]] inline Permission make_unscanned_permission(const Layout& layout, Incarnation owner,
-                                                          ObjectKind kind) {
-  return {.owner = owner,
-          .label = get_label(kind, kUnscannedLabel),
-          .sealed_bytes = layout.geometry.get_segment_bytes()};
-}
-
 }  // namespace rackpool

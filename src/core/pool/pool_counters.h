@@ -6,10 +6,6 @@
 
 namespace rackpool {
 
-// Returns all words of a new pool that are not zero. Its fencing tokens exceed `min_token` and the
-// clock, and so those of every earlier pool.
-[[nodiscard]] std::vector<WordFill> make_initial_fills(const Layout& layout,
-                                                       std::uint64_t min_token = 0);
 // Makes every lock grant free.
 [[nodiscard]] Status reset_lock_grants(const PoolFile& file, const Layout& layout);
 // Makes the next fencing tokens exceed all that any copy of the pool has issued.

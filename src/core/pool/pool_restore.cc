@@ -11,6 +11,7 @@
 #include "core/heap/segment_state.h"
 #include "core/membership/control_damage.h"
 #include "core/membership/lease_timing.h"
+#include "core/pool/creation/initial_words.h"
 #include "core/pool/index_repair.h"
 #include "core/pool/migration/migration.h"
 #include "core/pool/pool_counters.h"

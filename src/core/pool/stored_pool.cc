@@ -7,6 +7,7 @@
 #include "core/fabric/pool_file/write_session.h"
 #include "core/index/slot.h"
 #include "core/pool/exited_nodes.h"
+#include "core/pool/migration/migration.h"
 #include "core/pool/pool_counters.h"
 
 namespace rackpool {
@@ -47,6 +48,7 @@ void write_back_pool(const std::filesystem::path& path) {
 
 Status end_interrupted_session(const std::filesystem::path& path) {
   const auto end_session = [&]() -> Status {
+    RACKPOOL_TRY(migration::end_released_session(path));
     RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
     RACKPOOL_TRY(wait_for_exited_nodes(file));
     RACKPOOL_ASSIGN(superblock, read_superblock(file));

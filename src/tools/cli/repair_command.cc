@@ -2,7 +2,7 @@
 
 #include <iostream>
 
-#include "core/node/damaged_slots.h"
+#include "core/node/access.h"
 #include "tools/cli/command.h"
 #include "tools/cli/settings_options.h"
 
@@ -20,7 +20,7 @@ class RepairCommand : public Command {
   Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(node, settings_.join_rack(options));
     RACKPOOL_ASSIGN(session, static_cast<Node&>(node).open_session());
-    RACKPOOL_ASSIGN(erased_count, erase_damaged_slots(session));
+    RACKPOOL_ASSIGN(erased_count, detail::Access::erase_damaged_slots(session));
     std::cout << "Erased " << erased_count << " damaged index slots\n";
     return 0;
   }

@@ -1,6 +1,6 @@
 #include "simulator/rack/client.h"
 
-#include "core/node/damaged_slots.h"
+#include "core/node/access.h"
 
 namespace rackpool::simulation {
 
@@ -166,7 +166,7 @@ bool Client::repair_index() {
   std::vector<ValueChecker::PendingWrite> writes;
   for (KeyIndex key = 0; key < world_.values.get_key_count(); ++key)
     writes.push_back(world_.values.begin_write(call, key, kNoValue, std::nullopt));
-  const Result<std::uint64_t> erased_count = erase_damaged_slots(*session_);
+  const Result<std::uint64_t> erased_count = detail::Access::erase_damaged_slots(*session_);
   for (const ValueChecker::PendingWrite& write : writes) world_.values.finish_repair(write);
   return note_result(erased_count);
 }

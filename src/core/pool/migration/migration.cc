@@ -193,6 +193,12 @@ Status complete_migration(const Storage& storage, const fs::path& journal_path) 
   return {};
 }
 
+// Waits for the other processes of this host.
+Status lock_for_migration(const Storage& storage) {
+  if (TEMP_FAILURE_RETRY(::flock(storage.get_descriptor(), LOCK_EX)) == 0) return {};
+  return make_system_error(concatenate("cannot lock pool file ", storage.get_path()));
+}
+
 // The caller excludes the other processes of this host.
 Status run_migration(const Storage& storage, bool is_restoring, const fs::path& journal_path) {
   RACKPOOL_TRY(exclude_local_users(storage));
@@ -212,8 +218,7 @@ Status run_migration(const Storage& storage, bool is_restoring, const fs::path& 
 Status migrate_storage(const Storage& storage, bool is_restoring,
                        const fs::path& journal_directory) {
   if (read_old_version(storage) == 0) return {};
-  if (TEMP_FAILURE_RETRY(::flock(storage.get_descriptor(), LOCK_EX)) != 0)
-    return make_system_error(concatenate("cannot lock pool file ", storage.get_path()));
+  RACKPOOL_TRY(lock_for_migration(storage));
   if (read_old_version(storage) == 0) return {};
   const Status status =
       run_migration(storage, is_restoring, get_journal_path(storage, journal_directory));
@@ -226,6 +231,23 @@ Status migrate_storage(const Storage& storage, bool is_restoring,
           : concatenate("cannot complete the migration of pool file ", storage.get_path(),
                         ", which the next start resumes: ");
   return make_error(status.error().code, prefix + status.error().message);
+}
+
+Status end_released_session(const fs::path& path) {
+  using namespace std::chrono_literals;
+  const Result<Storage> storage = Storage::open(path, O_RDWR | O_NONBLOCK);
+  if (!storage || storage->is_device() || !is_released_version(read_old_version(*storage)))
+    return {};
+  RACKPOOL_TRY(lock_for_migration(*storage));
+  // The kernel may release the locks of a process tens of milliseconds after its exit.
+  Runtime& runtime = get_system_runtime();
+  const TimePoint deadline = runtime.get_time() + 500ms;
+  while (!exclude_local_users(*storage) && runtime.get_time() < deadline) runtime.sleep_for(10ms);
+  RACKPOOL_TRY(exclude_local_users(*storage));
+  if (!is_released_version(read_old_version(*storage))) return {};
+  RACKPOOL_ASSIGN(pool, ReleasedPool::open(*storage));
+  RACKPOOL_ASSIGN(state, verify_released_state(pool));
+  return state == ReleasedState::current ? mark_as_stopped(pool) : Status{};
 }
 
 // The caller reports why a path cannot be opened.

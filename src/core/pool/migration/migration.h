@@ -16,8 +16,13 @@ class Storage;
 // - `full` if the file system or the device lacks the space.
 [[nodiscard]] Status migrate_released_pool(const std::filesystem::path& path, bool is_restoring);
 
-// The same for `storage`, which is open for writing. If it has a fixed size that leaves no room for
-// the journal, that is a file in `journal_directory`.
+// Lets a released pool file whose processes were killed survive a restart of the machine. Its
+// release can still open it. Does nothing for any other path, and fails if the file is in use or
+// refused.
+[[nodiscard]] Status end_released_session(const std::filesystem::path& path);
+
+// As `migrate_released_pool`, for `storage`, which is open for writing. If it has a fixed size that
+// leaves no room for the journal, that is a file in `journal_directory`.
 [[nodiscard]] Status migrate_storage(const Storage& storage, bool is_restoring,
                                      const std::filesystem::path& journal_directory);
 

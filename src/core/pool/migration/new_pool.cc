@@ -4,8 +4,7 @@
 #include "core/index/bucket_check.h"
 #include "core/index/object_format.h"
 #include "core/layout/node_record.h"
-#include "core/pool/index_repair.h"
-#include "core/pool/pool_counters.h"
+#include "core/pool/creation/initial_words.h"
 
 namespace rackpool::migration {
 namespace {

@@ -186,6 +186,19 @@ Result<ReleasedState> verify_released_state(const ReleasedPool& pool) {
   return state;
 }
 
+Status mark_as_stopped(const ReleasedPool& pool) {
+  const Storage& storage = pool.get_storage();
+  RACKPOOL_ASSIGN(mark, storage.read_object<UseMark>(kUseMarkPosition));
+  if (mark.boot_id[0] == '\0') return {};
+  RACKPOOL_TRY(storage.synchronise());
+  RACKPOOL_ASSIGN(checksum, compute_control_checksum(pool));
+  for (const std::uint64_t position : {pool.get_layout().trailer_position, std::uint64_t{0}}) {
+    RACKPOOL_TRY(storage.write_object(position + kUseMarkPosition, UseMark{.checksum = checksum}));
+    RACKPOOL_TRY(storage.synchronise());
+  }
+  return {};
+}
+
 std::uint64_t read_stop_time_ns(const Storage& storage) {
   struct stat status = {};
   if (::stat(get_durable_path(storage).c_str(), &status) != 0 || status.st_mtim.tv_sec < 0)

@@ -17,6 +17,10 @@ enum class ReleasedState {
 // Fails with `corrupt` and the cause if the pool is torn or stale, or may have lost writes.
 [[nodiscard]] Result<ReleasedState> verify_released_state(const ReleasedPool& pool);
 
+// Writes a current file that is marked as in use to its disk, and marks it as its release did at a
+// stop. No other process uses it.
+[[nodiscard]] Status mark_as_stopped(const ReleasedPool& pool);
+
 // Returns the `corrupt` error for a problem that `restore_pool` repairs.
 [[nodiscard]] tl::unexpected<Error> make_restore_error(const Storage& storage,
                                                        std::string_view problem);
