@@ -4,8 +4,7 @@
 #include <cstring>
 
 #include "core/base/errors.h"
-#include "core/fabric/pool_file/pool_file.h"
-#include "core/membership/replicated_counter.h"
+#include "core/layout/node_record.h"
 #include "core/node/access.h"
 #include "promises/pool_memory.h"
 #include "promises/rack_test.h"
@@ -71,18 +70,28 @@ class FaultBoxTest : public RackTest {
   }
 
   // The other nodes keep their incarnation, lock, page and values, and can reuse the whole pool.
-  void expect_no_other_damage() {
-    get_healthy_node().run_function([](NodeContext& context) {
+  // At most `max_destroyed_count` of the victim's values need a repair, for a destroyed header.
+  void expect_no_other_damage(std::uint64_t max_destroyed_count = 0) {
+    get_healthy_node().run_function([=](NodeContext& context) {
       Session& session = *context.session;
       get_or_throw(context.lock->check_held());
       std::array<std::byte, 4> page{};
       EXPECT_EQ(get_or_throw(page_cache::read_page(session, {"tenant", "page"}, 0, page)), 4);
-      for (std::uint32_t key = 0; key < kKeyCount; ++key) {
-        // Both an overwrite and an erase repair a damaged key.
-        if (key % 2 == 0) get_or_throw(put_value(session, key, 7));
-        if (key % 2 == 0) get_or_throw(get_value_id(session, key));
-        get_or_throw(erase_value(session, key));
+      for (std::uint32_t key = 0; key < kKeyCount; key += 2) {
+        get_or_throw(put_value(session, key, 7));
+        EXPECT_EQ(get_or_throw(get_value_id(session, key)), 7);
       }
+      const std::uint64_t repaired_count =
+          get_or_throw(detail::Access::erase_damaged_slots(session));
+      EXPECT_LE(repaired_count, max_destroyed_count);
+      std::uint64_t absent_count = 0;
+      for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+        const std::string_view outcome = get_outcome(erase_value(session, key));
+        if (outcome == "ok") continue;
+        EXPECT_TRUE(outcome == "not_found" && key % 2 == 1) << "key " << key << ": " << outcome;
+        ++absent_count;
+      }
+      EXPECT_LE(absent_count, repaired_count);
       for (std::uint64_t id = 1; id * kLargeValueBytes < 2 * kPoolBytes; ++id) {
         get_or_throw(put_value(session, 0, id, kLargeValueBytes));
       }
@@ -99,16 +108,15 @@ class FaultBoxTest : public RackTest {
   }
 };
 
-TEST_P(FaultBoxTest, RandomStoresDamageOnlyVictimsOwnValues) {
-  std::uint64_t corrupt_count = 0;
+TEST_P(FaultBoxTest, RandomStoresDamageNoSavedValue) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     write_values(get_victim(), 0, seed);
     get_victim().run_function([seed](NodeContext& context) {
       detail::Access::inject_wild_stores(*context.node, seed, 1U << (seed % 12));
     });
-    corrupt_count += count_corrupt_values(seed);
+    EXPECT_EQ(count_corrupt_values(seed), 0) << "seed " << seed;
   }
-  EXPECT_GT(corrupt_count, 0);
+  EXPECT_TRUE(is_revoked(get_victim())) << "no store was refused";
   expect_no_other_damage();
 }
 
@@ -148,33 +156,11 @@ TEST_P(FaultBoxTest, ForgedRecordOfPausedNodeIsFenced) {
   expect_no_other_damage();
 }
 
-// The word is well-formed, because it is the same node's lease in a pool with a far higher epoch.
 TEST_P(FaultBoxTest, LeaseFromDistantFutureIsFenced) {
-  const std::filesystem::path other_path = directory_ / "other" / "pool";
-  std::filesystem::create_directory(other_path.parent_path());
-  get_or_throw(create_pool(other_path, {.pool_bytes = kPoolBytes}));
-  // A pool with an epoch and no used port has lost its port words.
-  get_reader().run_function([](NodeContext& context) {
-    const PoolLocation location{.rack_directory = context.location.rack_directory / "other"};
-    EXPECT_EQ(get_outcome(Node::join({.location = location, .node_id = NodeId{0}})), "ok");
-  });
-  const PoolMemory other_memory(other_path);
-  const Layout layout =
-      get_or_throw(Layout::parse(get_or_throw(PoolFile::open(other_path)).get_geometry()));
-  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
-    other_memory.get_control_words()[replica * layout.replica_stride_bytes / kWordBytes] =
-        ReplicatedCounter::encode(replica, std::uint64_t{1} << 42);
-  }
-  get_reader().run_function([](NodeContext& context) {
-    const PoolLocation location{.rack_directory = context.location.rack_directory / "other"};
-    EXPECT_EQ(get_outcome(Node::join({.location = location, .node_id = NodeId{0}})), "ok");
-    EXPECT_GE(get_or_throw(get_or_throw(Inspector::open(location)).get_status()).epoch, 1U << 30);
-  });
-
   write_values(get_victim(), 0);
   get_victim().pause_process();
-  std::ranges::copy(other_memory.get_record(NodeId{0}).first(kWordBytes),
-                    PoolMemory(get_pool_path()).get_record(NodeId{0}).begin());
+  fill_words(PoolMemory(get_pool_path()).get_record(NodeId{0}).first(kWordBytes),
+             encode_lease(NodeId{0}, Epoch{std::uint64_t{1} << 42}));
   wait_for_recovery(get_victim());
   EXPECT_LT(get_status().safe_epoch, 1U << 30);
   end_quarantine(get_victim());
@@ -216,10 +202,11 @@ TEST_P(FaultBoxTest, ForgedHeaderFieldsReadAsCorrupt) {
     changed_count += std::ranges::equal(field, forged) ? 0 : 1;
     std::ranges::copy(forged, field.begin());
   }
-  EXPECT_GT(count_corrupt_values(), changed_count / 2);
+  const std::uint64_t corrupt_count = count_corrupt_values();
+  EXPECT_GT(corrupt_count, changed_count / 2);
   get_victim().kill_process();
   wait_for_recovery(get_victim());
-  expect_no_other_damage();
+  expect_no_other_damage(corrupt_count);
 }
 
 // A stray copy leaves an object whose checksum is valid.
@@ -232,7 +219,7 @@ TEST_P(FaultBoxTest, CopyOfAnotherObjectReadsAsCorrupt) {
     std::memcpy(memory.find_object(key, key + 1).data(), source.data(), source.size());
   }
   EXPECT_EQ(count_corrupt_values(), 2);
-  expect_no_other_damage();
+  expect_no_other_damage(2);
 }
 
 TEST_P(FaultBoxTest, CopyOfEarlierVersionReadsAsCorrupt) {
@@ -243,7 +230,7 @@ TEST_P(FaultBoxTest, CopyOfEarlierVersionReadsAsCorrupt) {
   write_values(get_victim(), 0, 1000);
   std::ranges::copy(earlier_version, memory.find_object(0, 1000).begin());
   EXPECT_EQ(count_corrupt_values(1000), 1);
-  expect_no_other_damage();
+  expect_no_other_damage(1);
 }
 
 // `conflict` would mean that another writer had replaced the value.
@@ -259,7 +246,7 @@ TEST_P(FaultBoxTest, ConditionalPublishOnDamagedValueReportsCorruption) {
     const torture::KeyName name(0);
     const Version version{context.shared.counters[0], context.shared.counters[1]};
     EXPECT_EQ(get_outcome(context.session->put(name.get_key(), {}, version)), "corrupt");
-    EXPECT_EQ(get_outcome(context.session->put(name.get_key(), {}, kAbsent)), "conflict");
+    EXPECT_EQ(get_outcome(context.session->put(name.get_key(), {}, kAbsent)), "corrupt");
   });
 }
 
