@@ -25,7 +25,10 @@ TEST_P(OverloadTest, ReadersThatWaitForAProcessorDoNotGetTheirNodeFenced) {
   constexpr int kThreadCount = 600;
   create_rack();
   const HostStallMonitor stall_monitor(PoolOptions().renew_deadline);
-  Node node = join_node(0);
+  FenceTime fence_time;
+  Node node = get_or_throw(Node::join({.location = {directory_},
+                                       .node_id = NodeId{0},
+                                       .on_event = fence_time.make_event_handler()}));
   ASSERT_THAT(open_inspector().inject_fault(NodeId{0}, LinkFault::delay, GetParam()), IsOk());
   cpu_set_t processors;
   CPU_ZERO(&processors);
@@ -47,7 +50,9 @@ TEST_P(OverloadTest, ReadersThatWaitForAProcessorDoNotGetTheirNodeFenced) {
     });
   }
   threads.clear();
-  EXPECT_TRUE(node.get_counters().fence_count == 0 || stall_monitor.has_host_stalled());
+  const std::uint64_t fence_count = node.get_counters().fence_count;
+  EXPECT_TRUE(fence_count == 0 ||
+              (fence_count == 1 && stall_monitor.is_fence_excused(fence_time.get_time())));
   EXPECT_EQ(wrong_policy_count, 0);
 }
 

@@ -102,8 +102,11 @@ void NodeProcess::pass_checkpoint() { send_message(socket_.get(), char{1}); }
 void NodeProcess::join_rack(NodeId id, std::size_t cache_bytes) {
   id_ = id;
   incarnation_ = Incarnation{run_function([=](NodeContext& context) {
-    context.node.emplace(get_or_throw(
-        Node::join({.location = context.location, .node_id = id, .cache_bytes = cache_bytes})));
+    FenceTime& fence_time = context.shared.fence_times.at(static_cast<std::size_t>(id));
+    context.node.emplace(get_or_throw(Node::join({.location = context.location,
+                                                  .node_id = id,
+                                                  .cache_bytes = cache_bytes,
+                                                  .on_event = fence_time.make_event_handler()})));
     context.reopen_session();
     return context.session->get_incarnation();
   })};

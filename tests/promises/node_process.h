@@ -11,6 +11,7 @@
 #include "core/base/file_descriptor.h"
 #include "rackpool/node.h"
 #include "support/get_or_throw.h"
+#include "support/host_stall_monitor.h"
 
 namespace rackpool::promises {
 
@@ -18,6 +19,8 @@ namespace rackpool::promises {
 struct SharedState {
   std::atomic<bool> is_stop_requested;
   std::array<std::atomic<std::uint64_t>, 64> counters;
+  // By node id, for its latest process.
+  std::array<FenceTime, 64> fence_times;
 };
 
 // What a lambda can use in the child. It persists from one lambda to the next.

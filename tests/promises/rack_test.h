@@ -53,9 +53,10 @@ class RackTest : public testing::TestWithParam<daemon::Transport> {
   [[nodiscard]] PoolStatus get_status() { return get_or_throw(inspector_->get_status()); }
   // Whether the node's first incarnation is revoked.
   [[nodiscard]] bool is_revoked(const NodeProcess& node);
-  // Whether it is revoked although the virtual machine's host has stopped no core since start_rack.
+  // Whether it is revoked although the virtual machine's host had stopped no core at that time.
   [[nodiscard]] bool is_falsely_fenced(const NodeProcess& node) {
-    return is_revoked(node) && !stall_monitor_->has_host_stalled();
+    const FenceTime& fence_time = shared_->fence_times.at(static_cast<std::size_t>(node.get_id()));
+    return is_revoked(node) && !stall_monitor_->is_fence_excused(fence_time.get_time());
   }
   // Fails the test if `condition` is false in an evaluation that starts after `deadline`.
   static void wait_until(std::string_view description, const std::function<bool()>& condition,
