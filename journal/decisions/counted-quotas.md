@@ -20,6 +20,19 @@ took 10 to 30 times as long. Two samplers and the declarations had 1,229 lines.
 An entry has three unused words for a quota per tenant. Tails are still charged: without them one tenant with values of 50 kB takes 29.7 of the 30
 value segments of a 64 MiB pool, by calculation.
 
+## Cost
+
+Instructions of the calling thread above the fabric for each put of 64 bytes, by callgrind on `file`, in one run of 6,400 puts each:
+
+| Call | Sampled | Counted |
+|---|---|---|
+| Insert | 3,012 | 3,111 |
+| Overwrite | 1,922 | 1,835 |
+| Insert in a batch of 64 | 2,229 | 2,224 |
+| Overwrite in a batch of 64 | 1,168 | 1,157 |
+
+An insert first took 3,361, because a lone session exceeded its stripe's share of the budget and then summed all stripes on each call.
+
 ## Wrong guesses
 
 - The pause before a repeated recount was first 100 times the duration of the last. One preemption inside a step then postponed it by

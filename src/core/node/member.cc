@@ -41,7 +41,7 @@ Member::Member(Attachment attachment, MemberResources resources, const Layout& p
       segments(port, layout, runtime),
       heap(port, layout, segments, membership.get_sections(), [this] { sealing.wake(); }),
       page_usage(port, layout, runtime, membership.get_sections()),
-      tenant_accounts(port, layout, runtime, tenants, segments, membership.get_sections(),
+      tenant_accounts(layout, runtime, tenants, segments, membership.get_sections(),
                       [this] { sealing.wake(); }),
       tenant_recount(port, layout, runtime, tenants, membership.get_sections(), damage,
                      get_sealing_interval(layout)),

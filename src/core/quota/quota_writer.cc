@@ -1,5 +1,7 @@
 #include "core/quota/quota_writer.h"
 
+#include <bit>
+
 #include "core/base/backoff.h"
 
 namespace rackpool {
@@ -13,17 +15,24 @@ TenantAccount& QuotaWriter::find_account(TenantId tenant) {
   return *last_account_;
 }
 
+// Other sessions write the other stripes, so they are read only when this session's stripe passes a
+// multiple of about an eighth of a budget.
 bool QuotaWriter::is_within_budget(const TenantAccount& account, const TenantUsage& changes,
                                    std::int64_t byte_budget) const {
   const std::int64_t key_budget = account.key_budget.load(std::memory_order_relaxed);
-  const auto is_within_share = [&](const TenantUsage& sum, std::int64_t divisor) {
-    return std::abs(sum.block_bytes + sum.pending_bytes) * divisor <= byte_budget &&
-           std::abs(sum.key_count) * divisor <= key_budget;
+  const auto passes_step = [](std::int64_t count, std::int64_t change, std::uint64_t budget) {
+    return static_cast<std::uint64_t>(count ^ (count + change)) >=
+           std::bit_floor(budget / TenantAccount::kStripeCount);
   };
-  // The first test reads no line that other sessions write.
-  return is_within_share(account.stripes[stripe_].load_changes() + changes,
-                         TenantAccount::kStripeCount) ||
-         is_within_share(account.sum_changes() + changes, 1);
+  const auto get_bytes = [](const TenantUsage& usage) {
+    return usage.block_bytes + usage.pending_bytes;
+  };
+  const TenantUsage own = account.stripes[stripe_].load_changes();
+  if (!passes_step(get_bytes(own), get_bytes(changes), byte_budget) &&
+      !passes_step(own.key_count, changes.key_count, key_budget))
+    return true;
+  const TenantUsage sum = account.sum_changes() + changes;
+  return std::abs(get_bytes(sum)) <= byte_budget && std::abs(sum.key_count) <= key_budget;
 }
 
 bool QuotaWriter::admit_pending_blocks(TenantAccount& account, const Charge& charge,

@@ -14,20 +14,6 @@ constexpr std::size_t kMaxIdleAccountCount = 4096;
 
 }  // namespace
 
-TenantUsage TenantAccount::Stripe::load_changes() const {
-  TenantUsage changes;
-  for (std::size_t index = 0; const auto field : TenantUsage::kFields)
-    changes.*field = counts[index++].load(std::memory_order_relaxed);
-  return changes;
-}
-
-void TenantAccount::Stripe::add_changes(const TenantUsage& changes) {
-  for (std::size_t index = 0; index < counts.size(); ++index) {
-    if (const std::int64_t change = changes.*TenantUsage::kFields[index]; change != 0)
-      counts[index].fetch_add(change);
-  }
-}
-
 TenantUsage TenantAccount::sum_changes() const {
   TenantUsage sum;
   for (const Stripe& stripe : stripes) sum += stripe.load_changes();
@@ -45,11 +31,10 @@ TenantUsage TenantAccount::take_changes() {
   return sum;
 }
 
-TenantAccounts::TenantAccounts(Port& port, const Layout& layout, Runtime& runtime,
-                               TenantTable& table, SegmentTable& segments,
-                               const SectionTable& sections, std::function<void()> on_flush_needed)
-    : port_(port),
-      layout_(layout),
+TenantAccounts::TenantAccounts(const Layout& layout, Runtime& runtime, TenantTable& table,
+                               SegmentTable& segments, const SectionTable& sections,
+                               std::function<void()> on_flush_needed)
+    : layout_(layout),
       runtime_(runtime),
       table_(table),
       segments_(segments),

@@ -32,8 +32,18 @@ struct TenantAccount {
     // The number of charges that are not released yet.
     std::atomic<std::int64_t> charge_count{0};
 
-    [[nodiscard]] TenantUsage load_changes() const;
-    void add_changes(const TenantUsage& changes);
+    [[nodiscard]] TenantUsage load_changes() const {
+      TenantUsage changes;
+      for (std::size_t index = 0; const auto field : TenantUsage::kFields)
+        changes.*field = counts[index++].load(std::memory_order_relaxed);
+      return changes;
+    }
+    void add_changes(const TenantUsage& changes) {
+      for (std::size_t index = 0; index < counts.size(); ++index) {
+        if (const std::int64_t change = changes.*TenantUsage::kFields[index]; change != 0)
+          counts[index].fetch_add(change);
+      }
+    }
   };
 
   explicit TenantAccount(TenantId tenant) : tenant(tenant) {}
@@ -66,9 +76,8 @@ class TenantAccounts {
   };
 
   // `on_flush_needed` is called when `needs_flush` becomes true, and must not block.
-  TenantAccounts(Port& port, const Layout& layout, Runtime& runtime, TenantTable& table,
-                 SegmentTable& segments, const SectionTable& sections,
-                 std::function<void()> on_flush_needed);
+  TenantAccounts(const Layout& layout, Runtime& runtime, TenantTable& table, SegmentTable& segments,
+                 const SectionTable& sections, std::function<void()> on_flush_needed);
 
   // Admits every write from now on, and still counts it. It must precede this node's first write.
   void disable_limits() { has_limits_.store(false); }
@@ -114,7 +123,6 @@ class TenantAccounts {
   TenantUsage add_to_table(TenantId tenant, const TenantUsage& changes);
   void update_budgets(TenantAccount& account, const TenantUsage& total, const ByteLimit& limit);
 
-  Port& port_;
   const Layout& layout_;
   Runtime& runtime_;
   TenantTable& table_;
