@@ -143,7 +143,6 @@ Duration RingServer::count_busy_round() {
 
 void RingServer::begin_poll(bool should_poll_all) {
   poller_.select_rings(should_poll_all, polled_rings_);
-  for (const std::size_t index : postponed_rings_) rings_[index].is_postponed = false;
   polled_rings_.insert(polled_rings_.begin(), postponed_rings_.begin(), postponed_rings_.end());
   postponed_rings_.clear();
   published_poll_count_.store(poller_.get_poll_count(), std::memory_order_relaxed);
@@ -238,11 +237,14 @@ bool RingServer::commit_progress() {
 // overlap. Consumed lines were flushed, so a line after the first is usually current.
 void RingServer::receive_requests() {
   std::erase_if(polled_rings_, [this](std::size_t index) {
-    const Ring& ring = rings_[index];
+    Ring& ring = rings_[index];
     if (ring.issuer == Incarnation::none) return true;
     const std::byte* const line = get_request_line(index, ring.next_sequence);
     if (load_cached_word(line) != RequestLine::make_tag(ring.issuer, ring.next_sequence))
       return true;
+    // An ordered command follows the previous one of `lines_`, so a ring's lines must be adjacent.
+    const std::uint64_t poll_count = poller_.get_poll_count();
+    if (std::exchange(ring.visited_poll, poll_count) == poll_count) return true;
     Command hint{};
     native::load_cached_bytes(line + offsetof(RequestLine, commands),
                               std::as_writable_bytes(std::span(&hint, 1)));
@@ -260,10 +262,7 @@ void RingServer::receive_requests() {
     }
     const bool is_round_full = line_count == kMaxRoundLineCount ||
                                payload_bytes_ + kPayloadRingBytes > kMaxRoundPayloadBytes;
-    if (is_round_full && lines_.size() == line_count &&
-        !std::exchange(rings_[index].is_postponed, true)) {
-      postponed_rings_.push_back(index);
-    }
+    if (is_round_full && lines_.size() == line_count) postponed_rings_.push_back(index);
   }
 }
 

@@ -46,8 +46,8 @@ class RingServer {
     std::uint64_t first_cached_sequence = 0;
     // How many lines from `next_sequence` on may have been prefetched before they were written.
     std::uint64_t prefetched_line_count = 1;
-    // Whether it is in `postponed_rings_`.
-    bool is_postponed = false;
+    // The last poll that found a request in it.
+    std::uint64_t visited_poll = 0;
   };
   struct ReceivedLine {
     std::array<Command, kCommandsPerLine> commands;
