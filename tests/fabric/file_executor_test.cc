@@ -203,7 +203,10 @@ TEST_F(FileExecutorTest, OutlastsTheNodeThatStartedItAndEndsAfterTheLastOne) {
 
 TEST_F(FileExecutorTest, EndsWithItsLastLinkAlthoughAChildOfForkLives) {
   std::optional<TestPort> port(std::in_place, *fabric_, runtime_, 0);
-  const ChildProcess child(pause);
+  // Until it first runs, the child still has the parent's descriptors.
+  const ChildProcess child([] { return raise(SIGSTOP); });
+  siginfo_t child_status{};
+  ASSERT_EQ(waitid(P_ALL, 0, &child_status, WSTOPPED), 0);
   port.reset();
   EXPECT_TRUE(PoolFile::open(pool_.get_path()).value().is_stopped_cleanly());
 }

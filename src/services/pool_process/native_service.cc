@@ -150,9 +150,10 @@ class NativeService {
 
 Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
                   const hosts::FenceAgent& agent, const sigset_t& stop_signals) {
-  const Result<std::unique_ptr<KillTimer>> kill_timer = KillTimer::start();
-  if (!kill_timer) return tl::unexpected(kill_timer.error());
   RACKPOOL_ASSIGN(pins, hosts::HostPins::open(pool_file));
+  // A rack with a long lease expects long pauses of its hosts.
+  const auto kill_timer = KillTimer::start(pins.get_lease_duration() / 8);
+  if (!kill_timer) return tl::unexpected(kill_timer.error());
   RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*is_service=*/true));
   hosts::HostSupervisor supervisor(pool_file, agent, log_message);
   std::error_code error;

@@ -1,5 +1,6 @@
 // rackpool fault.
 
+#include <csignal>
 #include <fstream>
 
 #include "core/base/runtime.h"
@@ -114,10 +115,11 @@ class FaultCommand : public Command {
     if (kind_ == "restart") return rack::restart_pool_process(rack);
     RACKPOOL_TRY(signal_processes({rack.get_pool_process()}));
     const std::optional<pid_t> pid = rack::find_process_id(rack.get_pool_process());
-    if (kind_ != "pause" || !pid) return {};
-    // A native pool's executor is a child. Its timer kills it, and `resume` leads to a new one.
+    if (!pid) return {};
+    // A native pool's executor is a child.
     std::ifstream children(concatenate("/proc/", *pid, "/task/", *pid, "/children"));
-    for (pid_t child_id = 0; children >> child_id;) rack::stop_all_threads(child_id);
+    for (pid_t child_id = 0; children >> child_id;)
+      ::kill(child_id, kind_ == "pause" ? SIGSTOP : SIGCONT);
     return {};
   }
 

@@ -68,12 +68,17 @@ void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_ti
     return &peer != &node &&
            (port.state == PortState::attached || peer.port_change_time >= resume_time);
   });
-  if (!is_enabled_ || !node.is_healthy_since(resume_time) ||
+  const Duration failure_time = resume_time - lease_duration_;
+  const bool has_healthy_peer = std::ranges::any_of(nodes_, [&](const NodeHealth& peer) {
+    return peer.is_attached && peer.attach_time <= failure_time &&
+           peer.is_healthy_since(failure_time);
+  });
+  if (!is_enabled_ || (has_peer && !has_healthy_peer) || !node.is_healthy_since(resume_time) ||
       node.last_clock_fault_end >= node.attach_time) {
     return;
   }
   RACKPOOL_COUNT_CASE("deadlines.detachment_after_pause");
-  if (has_peer || !fences_.is_attached(incarnation)) return;
+  if (!fences_.is_attached(incarnation)) return;
   recorder_.report_violation("deadlines", format_incarnation(incarnation),
                              " is still attached after a pause of more than lease_duration");
 }

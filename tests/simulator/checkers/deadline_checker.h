@@ -29,7 +29,8 @@ class DeadlineChecker final : public PoolObserver {
   // node has failed since, so that the recovery must be complete too.
   bool check_fenced(Incarnation incarnation, Duration failure_time);
   // Called shortly after `incarnation` resumed from a pause of more than `lease_duration` that
-  // ended at `resume_time`. Beside other attached nodes, `check_fenced` applies instead.
+  // ended at `resume_time`. It may stay attached only if it has peers, and all of them were
+  // impaired too.
   void check_detached(Incarnation incarnation, Duration resume_time);
   // Called when an object that `incarnation` linked at `link_time` leaves its fault box.
   void check_sealed(Incarnation incarnation, Duration link_time);

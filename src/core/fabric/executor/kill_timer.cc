@@ -9,7 +9,7 @@
 namespace rackpool {
 namespace {
 
-constexpr Duration kRenewalInterval = KillTimer::kTimeout / 6;
+constexpr Duration kRenewalInterval = KillTimer::kMinTimeout / 6;
 
 // A tracer can stop one thread while the others run. Returns false if /proc is not mounted.
 bool has_thread_in_tracing_stop() {
@@ -29,14 +29,14 @@ bool has_thread_in_tracing_stop() {
 
 }  // namespace
 
-Result<std::unique_ptr<KillTimer>> KillTimer::start() {
+Result<std::unique_ptr<KillTimer>> KillTimer::start(Duration timeout) {
   sigevent event{};
   event.sigev_notify = SIGEV_SIGNAL;
   event.sigev_signo = SIGKILL;
   timer_t timer{};
   if (timer_create(CLOCK_MONOTONIC, &event, &timer) != 0)
     return make_system_error("cannot create the executor's kill timer");
-  std::unique_ptr<KillTimer> kill_timer(new KillTimer(timer));
+  std::unique_ptr<KillTimer> kill_timer(new KillTimer(timer, std::max(timeout, kMinTimeout)));
   kill_timer->renew_timer();
   kill_timer->renewer_.start("kill-timer", ThreadPriority::kill_timer, [&self = *kill_timer] {
     if (!has_thread_in_tracing_stop()) self.renew_timer();
@@ -51,7 +51,8 @@ KillTimer::~KillTimer() {
 }
 
 void KillTimer::renew_timer() const {
-  const itimerspec expiry{.it_value = {.tv_sec = 0, .tv_nsec = kTimeout.count()}};
+  const itimerspec expiry{.it_value = {.tv_sec = timeout_.count() / std::nano::den,
+                                       .tv_nsec = timeout_.count() % std::nano::den}};
   timer_settime(timer_, 0, &expiry, nullptr);
 }
 

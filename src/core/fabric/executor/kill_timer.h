@@ -16,21 +16,22 @@ namespace rackpool {
 
 class KillTimer {
  public:
-  static constexpr Duration kTimeout = std::chrono::milliseconds(250);
+  static constexpr Duration kMinTimeout = std::chrono::milliseconds(250);
 
-  // Kills the calling process once it, or one of its threads, has been paused for kTimeout. Throws
+  // Kills the calling process once it, or one of its threads, has been paused for `timeout`. Throws
   // if it cannot start its thread.
-  [[nodiscard]] static Result<std::unique_ptr<KillTimer>> start();
+  [[nodiscard]] static Result<std::unique_ptr<KillTimer>> start(Duration timeout = kMinTimeout);
   KillTimer(const KillTimer&) = delete;
   KillTimer& operator=(const KillTimer&) = delete;
   ~KillTimer();
 
  private:
-  explicit KillTimer(timer_t timer) : timer_(timer) {}
+  KillTimer(timer_t timer, Duration timeout) : timer_(timer), timeout_(timeout) {}
 
   void renew_timer() const;
 
   timer_t timer_;
+  Duration timeout_;
   Worker renewer_{get_system_runtime()};
 };
 
