@@ -88,5 +88,83 @@ TEST_F(DatabaseTest, ADamagedFileIsReportedAndKept) {
   EXPECT_EQ(read_all_files(), garbage);
 }
 
+TEST_F(DatabaseTest, DamageInAnyFrameOfTheLogLosesNoDurableCommitSilently) {
+  for (int id = 0; id < 3; ++id) ASSERT_THAT(insert_item(id, "value"), IsOk());
+  ASSERT_THAT(database_->sync_commits(), IsOk());
+  database_.reset();
+  const std::string log_path = path_.native() + "-wal";
+  const std::string log_bytes = *daemon::read_file(log_path);
+  for (std::size_t offset = 16; offset < log_bytes.size(); offset += 2000) {
+    std::string damaged_bytes = log_bytes;
+    damaged_bytes[offset] ^= 1;
+    ASSERT_THAT(daemon::write_private_file(log_path, damaged_bytes), IsOk());
+    EXPECT_THAT(Database::open(path_, kSchema), FailsWith(ErrorCode::corrupt, "has lost commits"));
+    EXPECT_EQ(*daemon::read_file(log_path), damaged_bytes);
+  }
+  ASSERT_THAT(daemon::write_private_file(log_path, log_bytes), IsOk());
+  database_ = *Database::open(path_, kSchema);
+  EXPECT_EQ(database_->query_rows("SELECT * FROM items")->size(), 3);
+}
+
+TEST_F(DatabaseTest, ADeletedDatabaseIsReportedUntilItsCommitCountIsDeleted) {
+  ASSERT_THAT(database_->sync_commits(), IsOk());
+  database_.reset();
+  for (const char* suffix : {"-wal", ""}) {
+    fs::remove(path_.native() + suffix);
+    EXPECT_THAT(Database::open(path_, kSchema), FailsWith(ErrorCode::corrupt, "db-commits"));
+  }
+  fs::remove(path_.native() + "-commits");
+  EXPECT_THAT(Database::open(path_, kSchema), IsOk());
+}
+
+TEST_F(DatabaseTest, APowerLossMayDiscardTheCommitsAfterTheLastSynchronisation) {
+  ASSERT_THAT(insert_item(1, "durable"), IsOk());
+  ASSERT_THAT(database_->sync_commits(), IsOk());
+  const std::uintmax_t durable_bytes = fs::file_size(path_.native() + "-wal");
+  ASSERT_THAT(insert_item(2, "torn"), IsOk());
+  database_.reset();
+  fs::resize_file(path_.native() + "-wal", durable_bytes + 100);
+  database_ = *Database::open(path_, kSchema);
+  EXPECT_EQ(database_->query_rows("SELECT * FROM items")->size(), 1);
+}
+
+TEST_F(DatabaseTest, ADamagedCommitCountIsReportedAndWrittenAgain) {
+  ASSERT_THAT(database_->sync_commits(), IsOk());
+  database_.reset();
+  std::ofstream(path_.native() + "-commits") << "damaged!";
+  database_ = *Database::open(path_, kSchema);
+  EXPECT_THAT(database_->check_integrity(), FailsWith(ErrorCode::corrupt, "db-commits"));
+  ASSERT_THAT(database_->sync_commits(), IsOk());
+  database_.reset();
+  fs::remove(path_.native() + "-wal");
+  EXPECT_THAT(Database::open(path_, kSchema), FailsWith(ErrorCode::corrupt, "has lost commits"));
+}
+
+TEST_F(DatabaseTest, TheCommitCountWrapsAround) {
+  for (const char* count : {"2147483646", "-2"}) {
+    ASSERT_THAT(database_->query_rows(std::string("PRAGMA application_id = ") + count), IsOk());
+    for (int index = 0; index < 4; ++index) {
+      database_.reset();
+      if (index == 0) fs::remove(path_.native() + "-commits");
+      database_ = *Database::open(path_, kSchema);
+      ASSERT_THAT(database_->execute("INSERT INTO items VALUES (NULL, '')"), IsOk());
+      ASSERT_THAT(database_->sync_commits(), IsOk());
+    }
+  }
+  EXPECT_EQ(database_->query_rows("PRAGMA application_id")->at(0).at(0).integer, 2);
+}
+
+TEST_F(DatabaseTest, TheIntegrityCheckReportsARowThatAPageOmits) {
+  for (int id = 0; id < 2; ++id) ASSERT_THAT(insert_item(id, "value"), IsOk());
+  ASSERT_THAT(database_->purge_deleted_rows(), IsOk());
+  EXPECT_THAT(database_->check_integrity(), IsOk());
+  database_.reset();
+  // The low byte of the second page's cell count.
+  std::fstream(path_).seekp(4096 + 4).put(1);
+  database_ = *Database::open(path_, std::span(kSchema).first(1));
+  ASSERT_EQ(database_->query_rows("SELECT * FROM items")->size(), 1);
+  EXPECT_THAT(database_->check_integrity(), FailsWith(ErrorCode::corrupt, path_.native()));
+}
+
 }  // namespace
 }  // namespace rackpool

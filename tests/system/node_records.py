@@ -74,3 +74,11 @@ def replace_holder_data(rack, lease, holder_data):
     assert edit_database(rack, "UPDATE leases SET holder_data = ?, checksum = ? "
                          "WHERE holder_id = ?", holder_data.encode(),
                          compute_checksum(text, ctypes.c_size_t(len(text))), lease.holder_id) == 1
+
+
+def damage_log(database_path):
+    """Damages the first frame. The node must be stopped. Returns the log's original bytes."""
+    path = Path(f"{database_path}-wal")
+    original = path.read_bytes()
+    path.write_bytes(original[:100] + bytes([original[100] ^ 1]) + original[101:])
+    return original

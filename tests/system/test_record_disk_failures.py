@@ -10,7 +10,7 @@ import pytest
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, run_shell, start_shell)
 from image_builder import build_image
-from node_records import (damage_image_record, edit_database, get_database_path,
+from node_records import (damage_image_record, damage_log, edit_database, get_database_path,
                           list_image_records, list_leases, read_database_bytes)
 from rack_driver import EXIT_CORRUPT, wait_until
 from stored_files import PAGE_BYTES, zero_page
@@ -111,5 +111,34 @@ def test_damaged_database_is_reported_and_kept(make_rack, registry):
     rack.expect_error(EXIT_CORRUPT, "records.db", "mount", image)
     assert "records.db" in rack.read_log(0)
     assert read_database_bytes(rack) == contents
-    os.unlink(get_database_path(rack))
+    for suffix in ("", "-commits"):
+        os.unlink(f"{get_database_path(rack)}{suffix}")
     assert run_shell(rack, image, "cat file") == "contents"
+
+
+def test_damaged_log_is_reported_and_deletes_no_mount(make_rack, registry):
+    rack = make_rack(1)
+    image = registry.push_image("app", build_image([{"file": b"contents"}]))
+    root = rack.mount_image(image)
+    kill_node_and_keeper(rack)
+    original = damage_log(get_database_path(rack))
+    rack.inject_fault("restart", 0)
+    rack.expect_error(EXIT_CORRUPT, "has lost commits", "mount", image)
+    Path(f"{get_database_path(rack)}-wal").write_bytes(original)
+    rack.inject_fault("restart", 0)
+    assert (root / "file").read_bytes() == b"contents"
+
+
+def test_lease_that_a_damaged_page_omits_is_reported_and_deletes_no_image(make_rack, registry):
+    rack = make_rack(1)
+    rack.run_command("pull", registry.push_image("app", build_image([{"file": b"contents"}])))
+    rack.inject_fault("kill", 0)
+    with contextlib.closing(sqlite3.connect(get_database_path(rack))) as connection:
+        [(page_number,)] = connection.execute("SELECT pageno FROM dbstat WHERE name = 'leases'")
+    with open(get_database_path(rack), "r+b") as file:
+        # The page's cell count.
+        os.pwrite(file.fileno(), bytes(2), (page_number - 1) * PAGE_BYTES + 3)
+    rack.inject_fault("restart", 0)
+    rack.run_command("images", node=0)
+    assert "keeps the images and mounts that it has now" in rack.read_log(0)
+    assert len(list_image_records(rack)) == 1

@@ -38,7 +38,8 @@ CRASH_SOURCE = r"""
 static void count_step(const char* path) {
   static int step_count;
   if (strcmp(program_invocation_short_name, "rackpool-node") == 0 &&
-      (strstr(path, "/images/records") || strstr(path, "/trees/")) &&
+      (strstr(path, "/images/records") || strstr(path, "/images/unmigrated-records") ||
+       strstr(path, "/trees/")) &&
       ++step_count == atoi(getenv("CRASH_STEP"))) raise(SIGKILL);
 }
 static void count_descriptor_step(int descriptor) {
@@ -85,7 +86,9 @@ def expect_migrated_records(rack, root):
     assert read_files(root / "d") == {"lower": "1", "upper": "2"}
     assert [len(list_leases(rack, holder)) for holder in (
         "mount_command", "snapshotter", "tree", "snapshot")] == [1, 1, 2, 1]
-    assert not (rack.directory / "nodes/0/images/records").exists()
+    # Earlier releases refuse to start with it.
+    assert (rack.directory / "nodes/0/images/records").is_file()
+    assert not (rack.directory / "nodes/0/images/unmigrated-records").exists()
     assert list(rack.directory.glob("nodes/0/mount/trees/*/key")) == []
 
 
@@ -121,7 +124,7 @@ def test_migration_survives_a_crash_at_each_step(make_rack, registry, tmp_path, 
             preload_library(CRASH_SOURCE, tmp_path, patch)
             patch.setenv("CRASH_STEP", str(step))
             rack.run_command("fault", "restart", node=0, check=False)
-        is_complete = not (rack.directory / "nodes/0/images/records").exists()
+        is_complete = not (rack.directory / "nodes/0/images/unmigrated-records").exists()
         rack.inject_fault("restart", 0)
         expect_migrated_records(rack, root)
         if is_complete:
@@ -141,6 +144,7 @@ def test_unreadable_record_is_migrated_by_a_later_start(make_rack, registry):
     # Reading address 0 of a process fails with EIO.
     record.symlink_to("/proc/self/mem")
     rack.inject_fault("restart", 0)
+    record = record.parent.with_name("unmigrated-records") / record.name
     assert len(list_leases(rack, "snapshotter")) == 1 and record.is_symlink()
     record.unlink()
     record.write_bytes(contents)

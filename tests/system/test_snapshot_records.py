@@ -10,6 +10,7 @@ from pathlib import Path
 import grpc
 import pytest
 
+from node_records import damage_log, query_database
 from test_snapshot_service import (  # noqa: F401
     ACTIVE, COMMITTED, VIEW, connect_snapshot_service, get_error_code)
 
@@ -77,6 +78,7 @@ def test_damaged_record_fails_only_its_snapshot_and_deletes_nothing(snapshots):
 
 def test_snapshot_without_its_parent_record_is_refused_and_removable(snapshots):
     source = snapshots.get_mount("Prepare", "key").source
+    Path(source, "file").write_text("saved")
     snapshots.commit_snapshot("parent", "key")
     snapshots.get_mount("Prepare", "child", "parent")
     edit_records(snapshots.rack, "DELETE FROM snapshots WHERE name = ?", b"parent")
@@ -87,7 +89,51 @@ def test_snapshot_without_its_parent_record_is_refused_and_removable(snapshots):
     assert os.path.isdir(source)
     snapshots.remove_snapshot("child")
     snapshots.call_method("Cleanup", "Empty")
-    assert list(snapshots.directory.glob("data/*")) == []
+    assert list(snapshots.directory.glob("data/*")) == [Path(source).parent]
+
+
+def test_damaged_log_is_reported_and_deletes_no_files(snapshots):
+    rack, database = snapshots.rack, snapshots.directory / "records.db"
+    path = Path(snapshots.get_mount("Prepare", "key").source, "file")
+    path.write_text("saved")
+    rack.inject_fault("kill", 0)
+    damage_log(database)
+    snapshots.restart_node()
+    assert f"{database} has lost commits" in rack.read_log(0)
+    os.unlink(f"{database}-commits")
+    snapshots.restart_node()
+    assert snapshots.list_snapshots() == {}
+    assert f"{path.parents[1]} has no snapshot record, and is kept" in rack.read_log(0)
+    snapshots.get_mount("Prepare", "other")
+    snapshots.remove_snapshot("other")
+    snapshots.call_method("Cleanup", "Empty")
+    assert b"Kept containerd's snapshots" in rack.run_command("down", "--keep-pool").stdout
+    assert path.read_text() == "saved"
+
+
+def test_cleanup_after_a_restart_deletes_only_removed_and_empty_data(snapshots):
+    paths = {name: Path(snapshots.get_mount("Prepare", name).source, "file")
+             for name in ("lost", "removed", "also-removed")}
+    for path in paths.values():
+        path.write_text("saved")
+    # The deleted record was this one's alias.
+    snapshots.commit_snapshot("lost-commit", "lost")
+    for name in ("lost", "removed", "also-removed"):
+        snapshots.remove_snapshot(name)
+    edit_records(snapshots.rack, "DELETE FROM snapshots")
+    # A crash before a record's commit leaves this.
+    (snapshots.directory / "data/9/fs").mkdir(parents=True)
+    snapshots.restart_node()
+    snapshots.call_method("Cleanup", "Empty")
+    assert list(snapshots.directory.glob("data/*")) == [paths["lost"].parents[1]]
+    assert paths["lost"].read_text() == "saved"
+    assert query_database(snapshots.directory / "records.db", "SELECT * FROM deleted_ids") == [(3,)]
+
+
+def test_new_directory_is_refused_by_earlier_releases(snapshots):
+    snapshots.get_mount("Prepare", "key")
+    for name in ("snapshots", "images"):
+        assert snapshots.directory.with_name(name).joinpath("records").read_text()
 
 
 def test_damaged_database_survives_down_and_is_removed_by_a_purge(snapshots):
@@ -120,8 +166,10 @@ def test_down_keeps_the_directory_only_while_it_has_a_record(snapshots):
 @pytest.mark.parametrize("call", ["pwrite64", "fdatasync", "fsync", "unlink"])
 def test_migration_survives_a_kill_at_each_system_call(snapshots, tmp_path, call):
     rack = snapshots.rack
+    old_directory = snapshots.directory / "records"
     for kill_count in itertools.count():
         extract_released_snapshots(snapshots)
+        record_names = sorted(os.listdir(old_directory))
         with subprocess.Popen(
                 ["strace", "-f", "-o", tmp_path / "calls", "-e", f"trace={call}", "-e",
                  f"inject={call}:signal=KILL:when={kill_count + 1}", "-p",
@@ -135,6 +183,9 @@ def test_migration_survives_a_kill_at_each_system_call(snapshots, tmp_path, call
                 tracer.wait(30)
             finally:
                 tracer.terminate()
+        # An earlier release either finds all its records, or cannot list them.
+        assert (old_directory.read_text() if old_directory.is_file()
+                else sorted(os.listdir(old_directory)) == record_names)
         snapshots.restart_node()
         check_released_snapshots(snapshots)
         rack.inject_fault("kill", 0)
@@ -143,7 +194,7 @@ def test_migration_survives_a_kill_at_each_system_call(snapshots, tmp_path, call
         snapshots.restart_node()
     assert kill_count >= 2
     check_released_snapshots(snapshots)
-    assert not (snapshots.directory / "records").exists()
+    assert old_directory.read_text() and not (snapshots.directory / "unmigrated-records").exists()
 
 
 def test_damaged_record_file_is_migrated_once_it_is_restored(snapshots):
@@ -152,6 +203,7 @@ def test_damaged_record_file_is_migrated_once_it_is_restored(snapshots):
     original = path.read_bytes()
     path.write_bytes(original.replace(b"blue", b"pink"))
     assert snapshots.list_snapshots().keys() == RELEASED_SNAPSHOTS.keys() - {"default/3/container"}
+    path = snapshots.directory / "unmigrated-records/2"
     assert f"{path} is damaged. Restore the file" in snapshots.rack.read_log(0)
     snapshots.call_method("Cleanup", "Empty")
     path.write_bytes(original)

@@ -14,6 +14,7 @@
 #include "services/mount/tree_record.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
+#include "services/support/record_directory_migration.h"
 
 namespace rackpool::daemon {
 namespace {
@@ -153,7 +154,9 @@ class Migration {
 }  // namespace
 
 Status migrate_records(const ProcessLayout& layout, const registry::Client& client) {
-  const fs::path records_directory = layout.get_images_directory() / "records";
+  RACKPOOL_TRY(create_private_directory(layout.get_images_directory()));
+  RACKPOOL_TRY(replace_old_record_directory(layout.get_images_directory()));
+  const fs::path records_directory = layout.get_images_directory() / kUnmigratedDirectoryName;
   RACKPOOL_ASSIGN(image_paths, list_directory(records_directory));
   RACKPOOL_ASSIGN(tree_paths, list_directory(layout.get_mount_directory() / mount::kTreesName));
   std::erase_if(tree_paths, [](const fs::path& path) {
@@ -163,7 +166,6 @@ Status migrate_records(const ProcessLayout& layout, const registry::Client& clie
     // Version 0.1.0 had its FUSE mount here.
     ::umount2((layout.get_mount_directory() / mount::kRootsName).c_str(),
               MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW);
-    RACKPOOL_TRY(create_private_directory(layout.get_images_directory()));
     image::Catalog catalog(layout.get_images_directory(), client, get_system_clock());
     RACKPOOL_TRY(catalog.load_records());
     Migration migration(catalog);

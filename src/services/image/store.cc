@@ -85,7 +85,7 @@ Result<std::unique_ptr<Store>> Store::open(Node& node, registry::Client& client,
     Status status = state->context.catalog.load_records();
     if (has_error(status, ErrorCode::corrupt)) {
       status.error().message +=
-          "; restore it, or delete it and its -wal file and pull or mount the images again";
+          "; restore it, or delete it and its -wal and -commits files and pull or mount the images again";
     }
     RACKPOOL_TRY(status);
     RACKPOOL_TRY(state->maintenance.start());

@@ -4,6 +4,7 @@
 #include <fts.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <optional>
@@ -164,6 +165,21 @@ Result<std::vector<std::uint64_t>> DataDirectory::list_data_ids() const {
 Status DataDirectory::remove_data(std::uint64_t id) const {
   return remove_container_files(get_data_path(id));
 }
+
+// A mounted overlay has a file in its work directory, so the files of its container stay too.
+bool DataDirectory::remove_empty_data(std::uint64_t id) const {
+  std::error_code error;
+  const std::array paths{get_work_path(id), get_files_path(id)};
+  if (!std::ranges::all_of(paths, [&](const fs::path& path) {
+        return fs::is_empty(path, error) || error == std::errc::no_such_file_or_directory;
+      })) {
+    return false;
+  }
+  for (const fs::path& path : paths) ::rmdir(path.c_str());
+  return ::rmdir(get_data_path(id).c_str()) == 0;
+}
+
+Status DataDirectory::sync_removals() const { return sync_file(data_); }
 
 api::DiskUsage DataDirectory::measure_data(std::uint64_t id) const {
   std::string root = get_files_path(id);

@@ -37,6 +37,10 @@ class DataDirectory {
   [[nodiscard]] Status sync_data(std::uint64_t id) const;
   [[nodiscard]] Result<std::vector<std::uint64_t>> list_data_ids() const;
   [[nodiscard]] Status remove_data(std::uint64_t id) const;
+  // Removes the data only if it has no more than `create_data` creates. Returns whether it did.
+  [[nodiscard]] bool remove_empty_data(std::uint64_t id) const;
+  // Makes the removals so far survive a power loss.
+  [[nodiscard]] Status sync_removals() const;
   // Counts a hard-linked file once. Tolerates files that a container changes meanwhile.
   [[nodiscard]] api::DiskUsage measure_data(std::uint64_t id) const;
 

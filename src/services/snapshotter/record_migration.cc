@@ -9,9 +9,9 @@
 #include "services/snapshotter/data_directory.h"
 #include "services/snapshotter/record_file.pb.h"
 #include "services/snapshotter/snapshot_keys.h"
-#include "services/snapshotter/state_files.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
+#include "services/support/record_directory_migration.h"
 
 namespace rackpool::snapshotter {
 namespace {
@@ -53,7 +53,8 @@ Record convert_record(const RecordFile& file) {
 
 Result<std::vector<std::uint64_t>> migrate_record_files(const fs::path& state_directory,
                                                         const RecordTable& table) {
-  const fs::path directory = state_directory / kRecordFileDirectoryName;
+  RACKPOOL_TRY(replace_old_record_directory(state_directory));
+  const fs::path directory = state_directory / kUnmigratedDirectoryName;
   if (::access(directory.c_str(), F_OK) != 0 && errno == ENOENT) return {};
   RACKPOOL_ASSIGN(ids, list_numbered_entries(directory));
   std::vector<Record> records;

@@ -20,7 +20,9 @@ namespace {
 // `record` is a Record of record.proto.
 constexpr std::array kSchema{
     "CREATE TABLE snapshots (name BLOB PRIMARY KEY, record BLOB NOT NULL,"
-    " checksum INTEGER NOT NULL)"};
+    " checksum INTEGER NOT NULL)",
+    "CREATE TABLE deleted_ids (id INTEGER PRIMARY KEY)"};
+constexpr const char* kDeleteStatement = "DELETE FROM snapshots WHERE name = ?";
 
 // SQLite has no checksums, and a torn message can be a valid one with other fields.
 std::int64_t compute_checksum(std::string_view record_bytes) {
@@ -46,7 +48,11 @@ Result<RecordTable> RecordTable::open_table(const std::filesystem::path& state_d
 
 Result<LoadedRecords> RecordTable::load_records() const {
   RACKPOOL_ASSIGN(rows, database_->query_rows("SELECT name, record, checksum FROM snapshots"));
+  RACKPOOL_ASSIGN(id_rows, database_->query_rows("SELECT id FROM deleted_ids"));
+  if (const Status status = database_->check_integrity(); !status)
+    spdlog::error("snapshot records may be missing: {}", status.error().describe());
   LoadedRecords loaded;
+  for (const SqlRow& row : id_rows) loaded.deleted_ids.insert(row[0].integer);
   for (const SqlRow& row : rows) {
     Record record;
     if (row[2].integer == compute_checksum(row[1].bytes) && record.ParseFromString(row[1].bytes) &&
@@ -66,10 +72,9 @@ Result<LoadedRecords> RecordTable::load_records() const {
 Status RecordTable::write_records(std::span<const Record> saved,
                                   std::span<const Record> deleted) const {
   if (!saved.empty()) RACKPOOL_TRY(create_marker());
-  RACKPOOL_TRY(database_->run_transaction([&]() -> Status {
+  return database_->run_transaction([&]() -> Status {
     for (const Record& record : deleted) {
-      RACKPOOL_TRY(
-          database_->execute("DELETE FROM snapshots WHERE name = ?", {record.info().name()}));
+      RACKPOOL_TRY(database_->execute(kDeleteStatement, {record.info().name()}));
     }
     for (const Record& record : saved) {
       const std::string bytes = record.SerializeAsString();
@@ -77,14 +82,27 @@ Status RecordTable::write_records(std::span<const Record> saved,
                                       {record.info().name(), bytes, compute_checksum(bytes)}));
     }
     return {};
-  }));
-  if (!saved.empty()) return {};
-  // A marker that remains after an error only makes `rackpool down` keep the directory.
-  if (const auto rows = database_->query_rows("SELECT 1 FROM snapshots LIMIT 1");
-      rows && rows->empty())
-    ::unlink((directory_ / kRecordMarkerName).c_str());
-  return {};
+  });
 }
+
+Status RecordTable::delete_last_record(const Record& record) const {
+  return database_->run_transaction([&]() -> Status {
+    RACKPOOL_TRY(database_->execute(kDeleteStatement, {record.info().name()}));
+    return database_->execute("REPLACE INTO deleted_ids VALUES (?)", {record.id()});
+  });
+}
+
+Status RecordTable::erase_deleted_ids(std::span<const std::uint64_t> ids) const {
+  return database_->run_transaction([&]() -> Status {
+    for (const std::uint64_t id : ids) {
+      RACKPOOL_TRY(database_->execute(
+          "DELETE FROM deleted_ids WHERE id = ? AND id < (SELECT max(id) FROM deleted_ids)", {id}));
+    }
+    return {};
+  });
+}
+
+void RecordTable::remove_marker() const { ::unlink((directory_ / kRecordMarkerName).c_str()); }
 
 Status RecordTable::create_marker() const {
   const std::filesystem::path path = directory_ / kRecordMarkerName;

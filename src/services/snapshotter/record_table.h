@@ -1,6 +1,7 @@
 // The records of the node's snapshots, in SQLite.
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct LoadedRecords {
   std::vector<Record> records;
   // The rows that do not match their checksum. They stay in the table.
   std::size_t damaged_count = 0;
+  // The ids that `delete_last_record` has added.
+  std::set<std::uint64_t> deleted_ids;
 };
 
 // Thread-safe, except that calls of `write_records` must not overlap.
@@ -30,6 +33,15 @@ class RecordTable {
   // Adds or replaces `saved`, and deletes the records with the names of `deleted`, atomically.
   [[nodiscard]] Status write_records(std::span<const Record> saved,
                                      std::span<const Record> deleted = {}) const;
+  // Deletes `record`, which has no alias, and adds its id to LoadedRecords::deleted_ids,
+  // atomically.
+  [[nodiscard]] Status delete_last_record(const Record& record) const;
+  // Removes `ids` from LoadedRecords::deleted_ids. The highest id stays, so that none is reused.
+  [[nodiscard]] Status erase_deleted_ids(std::span<const std::uint64_t> ids) const;
+  // Creates the file kRecordMarkerName, which stays until `remove_marker`.
+  [[nodiscard]] Status create_marker() const;
+  // A marker that remains after an error only makes `rackpool down` keep the directory.
+  void remove_marker() const;
   // Makes the writes so far survive a power loss.
   [[nodiscard]] Status sync_records() const { return database_->sync_commits(); }
   // The next call repeats a failed checkpoint.
@@ -38,8 +50,6 @@ class RecordTable {
  private:
   RecordTable(std::filesystem::path directory, std::unique_ptr<Database> database)
       : directory_(std::move(directory)), database_(std::move(database)) {}
-
-  [[nodiscard]] Status create_marker() const;
 
   std::filesystem::path directory_;
   std::unique_ptr<Database> database_;

@@ -1,6 +1,7 @@
 #include "services/snapshotter/snapshot_store.h"
 
 #include <google/protobuf/util/time_util.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -51,15 +52,23 @@ Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open_store(const fs::path&
   std::unique_ptr<SnapshotStore> store(
       new SnapshotStore(std::move(directory), std::move(table), mount_server));
   store->has_damaged_record_ = loaded.damaged_count != 0 || !unmigrated_ids.empty();
-  store->unowned_ids_.insert(data_ids.begin(), data_ids.end());
+  store->deleted_ids_ = loaded.deleted_ids;
   std::set<std::uint64_t> ids(unmigrated_ids.begin(), unmigrated_ids.end());
   for (Record& record : loaded.records) {
     ids.insert(record.id());
-    store->unowned_ids_.erase(record.id());
+    store->deleted_ids_.erase(record.id());
     store->insert_record(std::move(record));
   }
   RACKPOOL_TRY(mount_server.unmap_other_owners(ids));
-  ids.insert(data_ids.begin(), data_ids.end());
+  ids.merge(loaded.deleted_ids);
+  for (const std::uint64_t id : data_ids) {
+    // A crash between `create_data` and the record's commit leaves empty data.
+    if (!ids.insert(id).second || store->directory_.remove_empty_data(id)) continue;
+    store->has_unowned_data_ = true;
+    spdlog::error("{} has no snapshot record, and is kept. Delete it if no container needs it",
+                  store->directory_.get_files_path(id).parent_path().native());
+  }
+  if (store->has_unowned_data_) RACKPOOL_TRY(store->table_.create_marker());
   if (!ids.empty()) store->next_id_ = *ids.rbegin() + 1;
   return store;
 }
@@ -73,6 +82,8 @@ RpcResult<void> SnapshotStore::create_snapshot(api::Kind kind, const api::Create
   RACKPOOL_ASSIGN(maps, parse_id_maps(record.info().labels()));
   RACKPOOL_ASSIGN(lower_layers, find_lower_layers(record));
   const std::vector<fs::path>& lower_paths = lower_layers.local_paths;
+  // The next cleanup removes the data after an error below.
+  const auto deleted_id = deleted_ids_.insert(record.id()).first;
   RACKPOOL_TRY(to_rpc_result(
       directory_.create_data(record.id(), lower_paths.empty() ? fs::path() : lower_paths.front())));
   if (maps && ::lchown(directory_.get_files_path(record.id()).c_str(), maps->users.root_host_id,
@@ -80,6 +91,7 @@ RpcResult<void> SnapshotStore::create_snapshot(api::Kind kind, const api::Create
     return to_rpc_result(Status(make_system_error("set the owner of " + request.key())));
   }
   RACKPOOL_TRY(store_record(std::move(record)));
+  deleted_ids_.erase(deleted_id);
   return sync_records(lock);
 }
 
@@ -195,8 +207,14 @@ RpcResult<void> SnapshotStore::remove_snapshot(const std::string& name) {
   }
   // Before the record goes, so that a crash in between leaves no tree attached for ever.
   RACKPOOL_TRY(release_mounts(*record));
-  RACKPOOL_TRY(to_rpc_result(table_.write_records({}, {record, 1})));
+  if (list_aliases(*record).empty()) {
+    RACKPOOL_TRY(to_rpc_result(table_.delete_last_record(*record)));
+    deleted_ids_.insert(record->id());
+  } else {
+    RACKPOOL_TRY(to_rpc_result(table_.write_records({}, {record, 1})));
+  }
   records_.erase(name);
+  if (records_.empty() && !has_unowned_data_ && !has_damaged_record_) table_.remove_marker();
   return sync_records(lock);
 }
 
@@ -204,19 +222,22 @@ RpcResult<void> SnapshotStore::remove_unused_data() {
   const std::lock_guard removal_lock(removal_mutex_);
   std::unique_lock lock(mutex_);
   RACKPOOL_ASSIGN(data_ids, to_rpc_result(directory_.list_data_ids()));
-  std::set<std::uint64_t> unused_ids(data_ids.begin(), data_ids.end());
-  bool is_record_missing = has_damaged_record_;
-  for (const Record& record : std::views::values(records_)) {
-    unused_ids.erase(record.id());
-    is_record_missing |= !record.info().parent().empty() && find_parent(record) == nullptr;
-  }
-  if (is_record_missing)
-    std::erase_if(unused_ids, [&](std::uint64_t id) { return unowned_ids_.contains(id); });
+  std::erase_if(data_ids, [&](std::uint64_t id) { return !deleted_ids_.contains(id); });
+  std::vector<std::uint64_t> finished_ids(deleted_ids_.begin(), deleted_ids_.end());
   lock.unlock();
   Status result;
-  for (const std::uint64_t id : unused_ids) {
-    if (Status status = directory_.remove_data(id); !status) result = std::move(status);
+  for (const std::uint64_t id : data_ids) {
+    if (Status status = directory_.remove_data(id); !status) {
+      result = std::move(status);
+      std::erase(finished_ids, id);
+    }
   }
+  if (finished_ids.empty()) return to_rpc_result(result);
+  // Data that returned after a power loss without its deleted id would stay for ever.
+  RACKPOOL_TRY(to_rpc_result(directory_.sync_removals()));
+  RACKPOOL_TRY(to_rpc_result(table_.erase_deleted_ids(finished_ids)));
+  lock.lock();
+  for (const std::uint64_t id : finished_ids) deleted_ids_.erase(id);
   return to_rpc_result(result);
 }
 

@@ -15,6 +15,8 @@
 // 5. A record with a child has no active alias.
 // 6. A change that containerd has requested is on disk when its call returns, because containerd's
 //    own database then refers to it.
+// 7. Files are deleted only if the database says that their snapshot was removed. A missing record
+//    is no such evidence, because the disk may have lost it.
 #pragma once
 
 #include <map>
@@ -115,15 +117,17 @@ class SnapshotStore {
   const DataDirectory directory_;
   RecordTable table_;
   mount::MountServer& mount_server_;
-  // The data that had no record at the start. Any of it may be that of a damaged or lost record.
-  std::set<std::uint64_t> unowned_ids_;
+  // Whether any data had neither a record nor an entry in LoadedRecords::deleted_ids at the start.
+  bool has_unowned_data_ = false;
   bool has_damaged_record_ = false;
 
-  // Guards the two members below.
+  // Guards the three members below.
   std::mutex mutex_;
   // By name.
   std::map<std::string, Record> records_;
   std::uint64_t next_id_ = 1;
+  // The snapshots that were removed or could not be created, and whose data may still exist.
+  std::set<std::uint64_t> deleted_ids_;
 
   // Keeps two calls of `remove_unused_data` from removing the same directory.
   std::mutex removal_mutex_;

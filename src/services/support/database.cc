@@ -4,6 +4,8 @@
 #include <sqlite3.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "core/base/errors.h"
 #include "services/support/file_replacement.h"
 
@@ -65,8 +67,10 @@ SqlRow read_row(const Statement& statement) {
 
 Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& path,
                                                  std::span<const char* const> schema_scripts) {
-  std::unique_ptr<Database> database(new Database(path));
+  RACKPOOL_ASSIGN(count_file, CommitCountFile::open_file(path.native() + "-commits"));
+  std::unique_ptr<Database> database(new Database(path, std::move(count_file)));
   RACKPOOL_TRY(database->connect());
+  RACKPOOL_TRY(database->load_commit_count());
   RACKPOOL_TRY(database->upgrade_schema(schema_scripts));
   const std::string log_path = path.native() + "-wal";
   database->log_file_ = FileDescriptor(::open(log_path.c_str(), O_RDWR | O_CLOEXEC));
@@ -97,6 +101,7 @@ Status Database::connect() {
                       concatenate("the database ", path_.native(), " is empty, but its log has ",
                                   log.st_size, " bytes"));
   }
+  if (is_new && count_file_.get_count()) return make_loss_error("it is empty");
   RACKPOOL_TRY(check_result(sqlite3_open_v2(path_.c_str(), &connection_,
                                             SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, nullptr)));
   // Closing then neither waits for the disk nor releases the log's preallocated blocks.
@@ -111,6 +116,32 @@ Status Database::connect() {
   // A rollback journal for the first page would double the synchronisations of a first start.
   if (is_new) RACKPOOL_TRY(run_script("PRAGMA journal_mode = OFF"));
   return run_script(kConnectionSettings);
+}
+
+Status Database::load_commit_count() {
+  RACKPOOL_ASSIGN(rows, query_rows("PRAGMA application_id"));
+  commit_count_ = observed_commit_count_ = static_cast<std::uint32_t>(rows.at(0).at(0).integer);
+  const std::uint32_t durable_count = count_file_.get_count().value_or(commit_count_);
+  if (static_cast<std::int32_t>(durable_count - commit_count_) <= 0) return {};
+  return make_loss_error(concatenate("it has ", commit_count_, " of ", durable_count));
+}
+
+Status Database::make_loss_error(std::string_view cause) const {
+  return make_error(ErrorCode::corrupt,
+                    concatenate("the database ", path_.native(), " has lost commits: ", cause,
+                                ". Restore it and its log, or delete ",
+                                count_file_.get_path().native(), " to continue without them"));
+}
+
+Status Database::check_integrity() {
+  if (count_file_.was_damaged())
+    return make_error(ErrorCode::corrupt, count_file_.get_path().native() + " is damaged");
+  RACKPOOL_ASSIGN(rows, query_rows("PRAGMA integrity_check(1)"));
+  std::string finding = rows.at(0).at(0).bytes;
+  if (finding == "ok") return {};
+  std::ranges::replace(finding, '\n', ' ');
+  return make_error(ErrorCode::corrupt,
+                    concatenate("the database ", path_.native(), " is damaged: ", finding));
 }
 
 Status Database::upgrade_schema(std::span<const char* const> schema_scripts) {
@@ -173,6 +204,9 @@ Result<std::vector<SqlRow>> Database::query_rows(std::string_view sql,
 }
 
 Status Database::execute(std::string_view sql, std::initializer_list<SqlParameter> parameters) {
+  const std::lock_guard lock(mutex_);
+  if (sqlite3_get_autocommit(connection_) != 0)
+    return run_transaction([&] { return execute(sql, parameters); });
   RACKPOOL_TRY(query_rows(sql, parameters));
   return {};
 }
@@ -187,12 +221,15 @@ Status Database::run_transaction(const std::function<Status()>& body) {
   const std::unique_ptr<sqlite3, decltype(roll_back)> rollback_guard(connection_);
   RACKPOOL_TRY(run_script("BEGIN"));
   RACKPOOL_TRY(body());
-  return run_script("COMMIT");
+  RACKPOOL_TRY(run_script(concatenate(
+      "PRAGMA application_id = ", static_cast<std::int32_t>(commit_count_ + 1), "; COMMIT")));
+  ++commit_count_;
+  return {};
 }
 
-std::int64_t Database::get_change_count() {
+std::uint32_t Database::get_commit_count() {
   const std::lock_guard lock(mutex_);
-  return sqlite3_total_changes64(connection_);
+  return commit_count_;
 }
 
 Status Database::sync_commits() {
@@ -212,14 +249,14 @@ Status Database::purge_deleted_rows() {
 
 Status Database::checkpoint_if_idle() {
   const std::lock_guard sync_lock(sync_mutex_);
-  const std::int64_t change_count = get_change_count();
-  const bool is_idle = std::exchange(observed_change_count_, change_count) == change_count;
-  return is_idle && checkpointed_change_count_ != change_count ? checkpoint_log() : Status{};
+  const std::uint32_t commit_count = get_commit_count();
+  const bool is_idle = std::exchange(observed_commit_count_, commit_count) == commit_count;
+  return is_idle && checkpointed_commit_count_ != commit_count ? checkpoint_log() : Status{};
 }
 
 Status Database::sync_log() {
-  const std::int64_t change_count = get_change_count();
-  if (change_count == synced_change_count_) return {};
+  const std::uint32_t commit_count = get_commit_count();
+  if (commit_count == synced_commit_count_) return {};
   if (!unsynced_log_.empty()) {
     const std::lock_guard lock(mutex_);
     RACKPOOL_TRY(copy_unsynced_log());
@@ -235,11 +272,12 @@ Status Database::sync_log() {
   }
   unsynced_log_ = {};
   // The files and their directory may be new.
-  if (synced_change_count_ < 0) {
+  if (!synced_commit_count_) {
     for (const char* directory : {".", ".."})
       RACKPOOL_TRY(sync_file(path_.parent_path() / directory));
   }
-  synced_change_count_ = change_count;
+  RACKPOOL_TRY(count_file_.write_count(commit_count));
+  synced_commit_count_ = commit_count;
   return {};
 }
 
@@ -261,7 +299,7 @@ Status Database::checkpoint_log() {
   RACKPOOL_TRY(check_result(sqlite3_wal_checkpoint_v2(
       connection_, nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr)));
   log_bytes_ = 0;
-  checkpointed_change_count_ = get_change_count();
+  checkpointed_commit_count_ = get_commit_count();
   preallocate_log();
   // The first commit to an empty log synchronises the log's header. This one spares the next caller
   // that wait, and the next commit repeats it after a failure.

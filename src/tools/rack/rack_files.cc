@@ -17,6 +17,7 @@
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 #include "services/support/process.h"
+#include "services/support/record_directory_migration.h"
 #include "tools/rack/memory_pool.h"
 
 namespace rackpool::rack {
@@ -139,9 +140,12 @@ bool has_snapshots(const daemon::ProcessLayout& process) {
   };
   std::error_code error;
   std::ignore = fs::status(directory / snapshotter::kRecordMarkerName, error);
-  return !is_absent(error) ||
-         (!fs::is_empty(directory / snapshotter::kRecordFileDirectoryName, error) &&
-          !is_absent(error));
+  if (!is_absent(error)) return true;
+  return std::ranges::any_of(
+      std::array{kOldRecordDirectoryName, kUnmigratedDirectoryName}, [&](const char* name) {
+        return fs::directory_iterator(directory / name, error) != fs::directory_iterator() ||
+               (error && !is_absent(error));
+      });
 }
 
 std::vector<NodeId> list_node_directories(const RackLayout& rack) {

@@ -82,11 +82,15 @@ Status Catalog::load_records() {
   RACKPOOL_ASSIGN(database, Database::open(path, std::array{schema.c_str()}));
   database_ = std::move(database);
   RACKPOOL_ASSIGN(damaged_lease_count, leases_.load_leases(*database_));
-  damaged_lease_count_ = damaged_lease_count;
-  if (has_damaged_leases()) {
-    spdlog::error(
-        "{} has {} damaged leases, so this node keeps the images and mounts that it has now",
-        path.native(), damaged_lease_count_);
+  const Status integrity =
+      damaged_lease_count == 0
+          ? database_->check_integrity()
+          : make_error(ErrorCode::corrupt,
+                       concatenate(path.native(), " has ", damaged_lease_count, " damaged leases"));
+  has_damaged_leases_ = !integrity;
+  if (!integrity) {
+    spdlog::error("{}, so this node keeps the images and mounts that it has now",
+                  integrity.error().describe());
   }
   // The index has its own pages, so a damaged page of the table fails only the records in it.
   RACKPOOL_ASSIGN(rows, database_->query_rows("SELECT rowid, tenant, reference, manifest_digest "

@@ -26,7 +26,7 @@ class Catalog {
   [[nodiscard]] Status load_records();
   [[nodiscard]] bool has_unreadable_records() const { return unreadable_record_count_ != 0; }
   // If so, any record or tree that was loaded may have a lease that the table lacks.
-  [[nodiscard]] bool has_damaged_leases() const { return damaged_lease_count_ != 0; }
+  [[nodiscard]] bool has_damaged_leases() const { return has_damaged_leases_; }
 
   // Only the catalog changes leases on images. Any caller may change those on chains.
   [[nodiscard]] LeaseTable& get_leases() { return leases_; }
@@ -109,7 +109,7 @@ class Catalog {
   const registry::Client& client_;
   std::unique_ptr<Database> database_;
   LeaseTable leases_;
-  std::size_t damaged_lease_count_ = 0;
+  bool has_damaged_leases_ = false;
   std::atomic<std::size_t> unreadable_record_count_{0};
   std::atomic<std::uint64_t> change_count_{0};
   // Makes `purge_credentials` wait for a call that has reset the flag below.
