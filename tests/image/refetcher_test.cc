@@ -259,6 +259,30 @@ TEST_F(RefetcherTest, LargeZstdWindowWaitsForTheMemoryBudgetAndOtherLayersDoNot)
   EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
+TEST_F(RefetcherTest, LayerTablesStayWithinTheMemoryBudget) {
+  constexpr std::uint64_t kBudgetBytes = 1 << 20;
+  options_.limits.max_refetch_memory_bytes = kBudgetBytes;
+  start_rack(1);
+  // Each table has over 400 KB of names.
+  std::vector<std::pair<Chain, TestLayer>> images;
+  for (const std::string name : {"a", "b", "c", "d"}) {
+    std::vector entries{make_file("data", make_random_bytes(100'000, name[0]))};
+    for (int index = 0; index < 2000; ++index)
+      entries.push_back(make_file(std::to_string(index) + std::string(200, 'n'), ""));
+    const auto reference = registry_.push_image("app-" + name, {TestLayer(entries)});
+    images.emplace_back(mount_image(0, reference).value(), TestLayer({entries.front()}));
+  }
+  for (int round = 0; round < 2; ++round) {
+    for (const auto& [chain, layer] : images) {
+      evict_all_pages();
+      EXPECT_THAT(verify_refetched_files(chain, layer), IsOk());
+      EXPECT_GT(get_store().get_counters().refetch_table_bytes, 400'000);
+      // The previous fetch may not have ended yet, and then keeps its table.
+      EXPECT_LT(get_store().get_counters().refetch_table_bytes, kBudgetBytes + 400'000);
+    }
+  }
+}
+
 TEST_F(RefetcherTest, LayerTableThatTheDiskRefusesFailsNoRead) {
   options_.retry_timeout = 10s;
   start_rack(1);

@@ -1,6 +1,7 @@
 #include "services/image/format/table_reader.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include "image/store_fixture.h"
 
@@ -58,6 +59,29 @@ TEST(TableReaderTest, CacheIsBoundedAndFreedWithItsTables) {
   EXPECT_EQ(TableReader::get_cached_bytes(), kMaxCachedTableBytes);
   tables.clear();
   EXPECT_EQ(TableReader::get_cached_bytes(), 0);
+}
+
+TEST(TableReaderTest, TablesBeyondTheDescriptorLimitAreCopiedToMemory) {
+  constexpr std::ptrdiff_t kMaxDescriptorCount = 8192;
+  rlimit limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  if (limit.rlim_max < 2 * kMaxDescriptorCount) GTEST_SKIP() << "RLIMIT_NOFILE is too low";
+  limit.rlim_cur = limit.rlim_max;
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const std::string contents = make_random_bytes(2 * kBlockBytes, 1);
+  const FileDescriptor file = write_table(contents);
+  const std::ptrdiff_t initial_count = count_descriptors();
+  std::vector<TablePointer> tables(kMaxDescriptorCount + 2);
+  for (TablePointer& table : tables) table = TableReader::open(file.get()).value();
+  EXPECT_EQ(count_descriptors(), initial_count + kMaxDescriptorCount);
+  tables.front().reset();
+  tables.front() = TableReader::open(file.get()).value();
+  EXPECT_EQ(count_descriptors(), initial_count + kMaxDescriptorCount);
+  ASSERT_EQ(::ftruncate(file.get(), 0), 0);
+  EXPECT_TRUE(std::ranges::equal(tables.back()->read_section<char>(0).value(), contents));
 }
 
 }  // namespace

@@ -59,6 +59,32 @@ TEST_F(TreeDescriptorTest, ChainIsRestoredWithoutPoolAndRegistryAndRebuildsItsTa
   EXPECT_THAT(verify_refetched_files(chain, base_), IsOk());
 }
 
+TEST_F(TreeDescriptorTest, FirstReadOnACutLinkWaitsForThePoolAfterADenial) {
+  const Chain chain = start_image(1, reference_).value();
+  ASSERT_FALSE(has_tables(chain));
+  std::ignore = registry_.set_password("app", "rotated");
+  inject_fault(1, LinkFault::cut);
+  const std::size_t request_count = registry_.count_requests();
+  std::array<std::byte, 16> bytes{};
+  auto read = std::async(std::launch::async, [&] { return chain.read({1, 0, bytes}); });
+  EXPECT_TRUE(wait_until([&] { return registry_.count_requests() > request_count; }));
+  EXPECT_EQ(read.wait_for(std::chrono::milliseconds(500)), std::future_status::timeout);
+  inject_fault(1, LinkFault::heal);
+  ASSERT_THAT(read.get(), IsOk());
+  EXPECT_THAT(verify_files(chain, top_), IsOk());
+}
+
+TEST_F(TreeDescriptorTest, StopRequestEndsOnlyTheLoadOfItsOwnCopy) {
+  const Chain chain = start_image(1, reference_).value();
+  evict_all_pages();
+  std::stop_source stop_source;
+  registry_.set_layer_hook([&](const auto&, auto& response) {
+    if (stop_source.request_stop()) response.before_chunk = [] { return false; };
+  });
+  EXPECT_FALSE(chain.bind_stop_token(stop_source.get_token()).load_tables());
+  EXPECT_THAT(chain.load_tables(), IsOk());
+}
+
 TEST_F(TreeDescriptorTest, DescriptorsOfAnotherChainAreIgnored) {
   const auto other_layers =
       get_store(0).pull({"a", registry_.push_image("other", {top_, base_})})->layers;

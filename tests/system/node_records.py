@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import ctypes
+import re
 import sqlite3
 import tempfile
 from pathlib import Path
@@ -65,15 +66,32 @@ def damage_image_record(rack, reference, node=0):
                          "WHERE instr(reference, ?) = 1", reference.encode(), node=node) > 0
 
 
+def compute_checksum(contents):
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    function.restype = ctypes.c_int64
+    return function(contents, ctypes.c_size_t(len(contents)))
+
+
+def remove_config_digests(rack):
+    """Gives each record the form of a migrated one. The node must be stopped."""
+    for row in list_image_records(rack):
+        # These members of the CBOR map are adjacent, and its first byte has the member count.
+        prefix, suffix = re.split(rb"(?s)\x68checksum.{5,9}\x6dconfig_digest\x78\x47.{71}",
+                                  row.record)
+        checksum = compute_checksum(bytes([prefix[0] - 2]) + prefix[1:] + suffix)
+        record = (bytes([prefix[0] - 1]) + prefix[1:] + b"\x68checksum\x1b"
+                  + checksum.to_bytes(8, "big", signed=True) + suffix)
+        assert edit_database(rack, "UPDATE images SET record = ? WHERE record = ?", record,
+                             row.record) == 1
+
+
 def replace_holder_data(rack, lease, holder_data):
     """`lease` is on a chain. Its checksum follows compute_checksum in lease_table.cc."""
     text = (f"{len(lease.tenant)} {lease.tenant}{lease.chain_id.removeprefix('sha256:')}"
             f"{lease.holder}{lease.holder_id}  {'0' * 64}0{holder_data}").encode()
-    compute_checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    compute_checksum.restype = ctypes.c_int64
     assert edit_database(rack, "UPDATE leases SET holder_data = ?, checksum = ? "
                          "WHERE holder_id = ?", holder_data.encode(),
-                         compute_checksum(text, ctypes.c_size_t(len(text))), lease.holder_id) == 1
+                         compute_checksum(text), lease.holder_id) == 1
 
 
 def damage_log(database_path):

@@ -10,7 +10,7 @@ from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, SLEEP, USERS, build_data_image, expect_rpc_error, fill_pool, get_fallback_count,
     pull_as, restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, build_index, build_layer
-from node_records import list_image_records
+from node_records import list_image_records, remove_config_digests
 from rack_driver import needs_root, wait_until
 
 pytestmark = needs_root
@@ -130,6 +130,25 @@ def test_image_volume_needs_an_authorisation(cluster, is_pooled):
         assert containerd.run_container(pods[user], image_id, ["sha256sum", "/volume/data"],
                                         mounts=mounts)[:64] == expected[:64]
     assert get_fallback_count(rack, "pool_full") == (0 if is_pooled else 2)
+
+
+@for_each_version
+def test_migrated_authorisation_grants_only_its_image_to_its_tenant(cluster, version):
+    rack, registry = cluster.start_rack(nodes=1), cluster.registry
+    containerd = cluster.start_containerd(0, version=version)
+    pods = {user: containerd.run_pod(f"team-{user}") for user in USERS}
+    image, expected = build_data_image(1)
+    # The images differ only in their configuration, whose digest a migrated record lacks.
+    bob_id = pull_as(containerd, "bob", registry.push_image("bob", build_index([image])))
+    alice_id = pull_as(containerd, "alice", registry.push_image(
+        "private", build_image(image.layers, {"Env": ["SECRET=text"]})))
+    rack.inject_fault("kill", 0)
+    remove_config_digests(rack)
+    restart_node_and_reconnect(rack, containerd)
+    expect_refusal(containerd, pods["bob"], alice_id)
+    expect_refusal(containerd, pods["alice"], bob_id)
+    assert containerd.run_container(pods["bob"], bob_id, HASH_DATA) == expected
+    assert containerd.run_container(pods["alice"], alice_id, HASH_DATA) == expected
 
 
 def test_without_tenant_from_namespace_every_pod_gets_every_image(cluster):

@@ -128,20 +128,13 @@ def test_pod_starts_after_the_sandbox_image_record_is_damaged(cluster, version):
     assert "cannot read the record of image" in rack.read_log(0)
 
 
-def test_prepare_that_restores_an_image_record_blocks_no_pod(cluster, registry):
-    rack = cluster.start_rack(nodes=1)
-    containerd = cluster.start_containerd(0)
-    pod = containerd.run_pod()
-    reference = push_shell_image(registry)
-    containerd.pull_image(reference)
-    rack.inject_fault("kill", 0)
-    damage_image_record(rack, reference)
-    restart_node_and_reconnect(rack, containerd)
+def expect_creation_blocks_no_pod(containerd, registry, pod, reference, **config):
+    """The container's creation waits for `registry`, which accepts connections but is silent."""
     containerd.run_ctr("snapshots", "--snapshotter", "rackpool", "prepare", "unused")
     registry.stop_server()
     with ThreadPoolExecutor(3) as executor:
         with socket.create_server(("127.0.0.1", registry.port)) as listener:
-            executor.submit(containerd.create_container, pod, reference, ["true"])
+            executor.submit(containerd.create_container, pod, reference, ["true"], **config)
             assert select.select([listener], [], [], 30)[0], "the node did not ask the registry"
             # After a removal, containerd's garbage collection waits for each Prepare call.
             containerd.run_ctr("snapshots", "--snapshotter", "rackpool", "remove", "unused")
@@ -153,6 +146,38 @@ def test_prepare_that_restores_an_image_record_blocks_no_pod(cluster, registry):
         registry.start_server()
         start.result()
     assert not is_blocked, "the start of a pod waited for the registry of another image"
+
+
+def test_prepare_that_restores_an_image_record_blocks_no_pod(cluster, registry):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    pod = containerd.run_pod()
+    reference = push_shell_image(registry)
+    containerd.pull_image(reference)
+    rack.inject_fault("kill", 0)
+    damage_image_record(rack, reference)
+    restart_node_and_reconnect(rack, containerd)
+    expect_creation_blocks_no_pod(containerd, registry, pod, reference)
+
+
+def test_image_volume_that_rebuilds_its_tables_blocks_no_pod(cluster, registry):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="2")
+    pod = containerd.run_pod()
+    reference = cluster.registry.push_image("app", build_data_image(1)[0])
+    containerd.pull_image(reference, True)
+    other_tables = set(rack.directory.glob("nodes/0/images/tables/*"))
+    volume_id = containerd.pull_image(registry.push_image("data", build_image([{"file": b"text"}])))
+    rack.inject_fault("kill", 0)
+    for path in set(rack.directory.glob("nodes/0/images/tables/*")) - other_tables:
+        path.unlink()
+    restart_node_and_reconnect(rack, containerd)
+    rack.inject_fault("cut", 0)
+    wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 1)
+    mounts = [{"container_path": "/volume", "readonly": True, "image": {"image": volume_id}}]
+    expect_creation_blocks_no_pod(containerd, registry, pod, reference, mounts=mounts)
+    assert containerd.run_container(pod, reference, ["cat", "/volume/file"],
+                                    mounts=mounts).strip() == "text"
 
 
 def get_latest_snapshot(rack):

@@ -61,7 +61,7 @@ const FileTree& Chain::get_tree() const { return state_->get_tree(); }
 Status Chain::read(const ImageRange& range, TimePoint arrival_time,
                    const std::function<bool()>& is_needed) const {
   Context& context = state_->get_context();
-  RACKPOOL_TRY(load_tables());
+  RACKPOOL_TRY(state_->wait_for_tables(arrival_time));
   RACKPOOL_ASSIGN(plan, repair_and_plan_read(*state_, range, arrival_time));
   RACKPOOL_TRY(context.pool.look_up_pages(plan.lookups, page_cache::PageAccess::read));
   for (std::size_t index = 0; index < plan.slices.size(); ++index) {

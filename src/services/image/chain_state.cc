@@ -78,7 +78,13 @@ Status Chain::prefetch(const std::stop_token& stop_token) const {
                                 page_count, " pages; a read of those needs the registry"));
 }
 
-Status Chain::load_tables() const { return state_->load_tables(); }
+Status Chain::load_tables() const { return state_->load_tables(stop_token_); }
+
+Chain Chain::bind_stop_token(std::stop_token stop_token) const {
+  Chain copy = *this;
+  copy.stop_token_ = std::move(stop_token);
+  return copy;
+}
 
 void Chain::set_idle(bool is_idle) const { state_->set_idle(is_idle); }
 
@@ -94,9 +100,10 @@ ChainState::ChainState(Context& context, Puller& puller, Refetcher& refetcher, R
       chain_id_(image::get_chain_id(layers)),
       tree_(std::move(tree)) {}
 
-Status ChainState::load_tables() {
+Status ChainState::load_tables(const std::stop_token& stop_token) {
   if (layers_.empty() || get_tree().layers.front().has_table()) return {};
-  RACKPOOL_ASSIGN(tree, puller_.share_tree(*record_, layers_, context_.stop_source.get_token(),
+  const CombinedStopSource stop_source(context_.stop_source.get_token(), stop_token);
+  RACKPOOL_ASSIGN(tree, puller_.share_tree(*record_, layers_, stop_source.get_token(),
                                            /*needs_tables=*/true));
   if (!std::ranges::equal(tree->layers, tree_->layers, {}, &LayerTree::get_identity,
                           &LayerTree::get_identity)) {
@@ -107,6 +114,26 @@ Status ChainState::load_tables() {
   if (const FileTree* expected = tree_.get();
       current_tree_.compare_exchange_strong(expected, tree.get()))
     loaded_tree_ = std::move(tree);
+  return {};
+}
+
+Status ChainState::wait_for_tables(TimePoint arrival_time) {
+  while (true) {
+    const Status status = load_tables({});
+    if (status) return {};
+    RACKPOOL_TRY(wait_for_retry(status.error(), arrival_time));
+  }
+}
+
+Status ChainState::wait_for_retry(const Error& error, TimePoint arrival_time) {
+  const std::stop_token stop_token = context_.stop_source.get_token();
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (is_refusal(error) || stop_token.stop_requested() ||
+      repair_timeout_.has_expired(arrival_time, {}, now)) {
+    repair_timeout_.record_expiry(now);
+    return tl::unexpected(error);
+  }
+  sleep_unless_stopped(kRepairRetryDelay, stop_token);
   return {};
 }
 
@@ -126,13 +153,7 @@ Status ChainState::repair_tables(TimePoint arrival_time) {
     if (!has_damaged_table()) return {};
     lock.unlock();
     if (tree) return make_error(ErrorCode::corrupt, "a rebuilt table differs from the damaged one");
-    const TimePoint now = std::chrono::steady_clock::now();
-    if (is_refusal(tree.error()) || stop_token.stop_requested() ||
-        repair_timeout_.has_expired(arrival_time, {}, now)) {
-      repair_timeout_.record_expiry(now);
-      return tl::unexpected(tree.error());
-    }
-    sleep_unless_stopped(kRepairRetryDelay, stop_token);
+    RACKPOOL_TRY(wait_for_retry(tree.error(), arrival_time));
   }
 }
 

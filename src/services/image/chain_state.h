@@ -20,7 +20,9 @@ class ChainState {
   [[nodiscard]] const RecordPointer& get_record() const { return record_; }
   [[nodiscard]] std::span<const ImageLayer> get_layers() const { return layers_; }
   [[nodiscard]] const FileTree& get_tree() const { return *current_tree_; }
-  [[nodiscard]] Status load_tables();
+  [[nodiscard]] Status load_tables(const std::stop_token& stop_token);
+  // As `load_tables`, but during an outage it waits as `repair_tables` does.
+  [[nodiscard]] Status wait_for_tables(TimePoint arrival_time);
   [[nodiscard]] bool has_damaged_table() const;
   // Replaces the damaged tree tables from the pool, or builds them again. During an outage, it
   // waits until the retry timeout after `arrival_time`.
@@ -32,6 +34,9 @@ class ChainState {
   void set_idle(bool is_idle) { is_idle_ = is_idle; }
 
  private:
+  // Sleeps before the next attempt after `error`, or returns `error` if there must be none.
+  [[nodiscard]] Status wait_for_retry(const Error& error, TimePoint arrival_time);
+
   Context& context_;
   Puller& puller_;
   Refetcher& refetcher_;

@@ -85,7 +85,8 @@ Result<std::unique_ptr<Store>> Store::open(Node& node, registry::Client& client,
     Status status = state->context.catalog.load_records();
     if (has_error(status, ErrorCode::corrupt)) {
       status.error().message +=
-          "; restore it, or delete it and its -wal and -commits files and pull or mount the images again";
+          "; restore it, or delete it and its -wal and -commits files and pull or mount the images "
+          "again";
     }
     RACKPOOL_TRY(status);
     RACKPOOL_TRY(state->maintenance.start());
@@ -223,7 +224,8 @@ StoreCounters Store::get_counters() const {
           .uncached_page_count = context.uncached_page_count,
           .damaged_table_count = context.tables.get_damaged_table_count(),
           .pull_durations = state_->pull_durations.get_counts(),
-          .protected_bytes = state_->maintenance.get_protected_bytes()};
+          .protected_bytes = state_->maintenance.get_protected_bytes(),
+          .refetch_table_bytes = state_->refetcher.get_table_bytes()};
 }
 
 }  // namespace rackpool::image

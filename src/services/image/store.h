@@ -32,6 +32,8 @@ class Chain {
   [[nodiscard]] const FileTree& get_tree() const;
   // Opens the tables as a pull does. `read` calls it too. Earlier results of `get_tree` stay valid.
   [[nodiscard]] Status load_tables() const;
+  // Returns a copy whose `load_tables` fails once `stop_token` has a request.
+  [[nodiscard]] Chain bind_stop_token(std::stop_token stop_token) const;
 
   // Fetches missing pages from the repositories of the chain's tenant, and then from those of every
   // other tenant that holds the layer, each with that tenant's credentials. A waiting read fails
@@ -59,6 +61,7 @@ class Chain {
   friend class Store;
   explicit Chain(std::shared_ptr<detail::ChainState> state) : state_(std::move(state)) {}
   std::shared_ptr<detail::ChainState> state_;
+  std::stop_token stop_token_;
 };
 
 // Thread-safe. `node` and `client` must outlive it, and no call may be in progress when it is

@@ -55,7 +55,10 @@ Status MountServer::State::open_tree(const TreeKey& key, std::optional<std::uint
   lock.unlock();
   Result<image::Chain> chain = open_checked_chain(store, key, stop_token);
   std::map<std::uint32_t, OpenDevice> dax_devices;
-  if (chain) dax_devices = provide_dax_devices(options.dax_layers, file_system.layers, *chain);
+  if (chain) {
+    dax_devices = provide_dax_devices(options.dax_layers, file_system.layers,
+                                      chain->bind_stop_token(stop_token));
+  }
   lock.lock();
   TreeEntry* entry = number ? trees.find_tree({key, *number}) : trees.find_latest_tree(key);
   if (entry != nullptr ? entry->state != TreeState::restoring : number.has_value()) return {};
@@ -108,17 +111,19 @@ void MountServer::prepare_mount() {
   std::ignore = state_->start_serving();
 }
 
-Result<TreeMounts> MountServer::attach(const TreeKey& key, Owner owner) {
+Result<TreeMounts> MountServer::attach(const TreeKey& key, Owner owner,
+                                       const std::stop_token& stop_token) {
   State& state = *state_;
   std::unique_lock lock(state.mutex);
-  if (find_served_tree(state.trees, key) == nullptr) RACKPOOL_TRY(state.open_tree(key, {}, lock));
+  if (find_served_tree(state.trees, key) == nullptr)
+    RACKPOOL_TRY(state.open_tree(key, {}, lock, stop_token));
   RACKPOOL_TRY(state.start_serving());
   TreeEntry& entry = *find_served_tree(state.trees, key);
   RACKPOOL_TRY(daemon::create_private_directory(entry.layout.get_state_directory()));
   // The lock keeps `entry` from being erased.
   RACKPOOL_ASSIGN(tree_lock, lock_tree(entry.layout));
   lock.unlock();
-  RACKPOOL_TRY(state.mounter.mount_checked_layers(entry));
+  RACKPOOL_TRY(state.mounter.mount_checked_layers(entry, stop_token));
   // Only this owner's path outlives a power loss. No start waits for the disk.
   if (owner == Owner::mount_command) {
     RACKPOOL_TRY(sync_file(state.options.directory / ".."));

@@ -87,7 +87,10 @@ class MountServer {
   //   mount_command  The root, in the host's namespace      While it owns the image in the store
   //   snapshotter    The layers, in the host's namespace    Until `release`, while it has an
   //                  for a limited time (host_mounts.h)     overlay, and for the idle timeout
-  [[nodiscard]] Result<TreeMounts> attach(const TreeKey& key, image::Owner owner);
+  //
+  // `stop_token` ends only the wait for the chain's tables, which may need a download.
+  [[nodiscard]] Result<TreeMounts> attach(const TreeKey& key, image::Owner owner,
+                                          const std::stop_token& stop_token = {});
   // Replays the trace of an attached tree, unless that is done, for a container that may follow.
   void prepare_start(const TreeKey& key);
   // Does the same, and announces a container, whose misses may update the trace.

@@ -20,7 +20,8 @@ std::string get_mapped_prefix(std::uint64_t owner_id) {
 
 }  // namespace
 
-Status TreeMounter::mount_checked_layers(const TreeEntry& entry) {
+Status TreeMounter::mount_checked_layers(const TreeEntry& entry,
+                                         const std::stop_token& stop_token) {
   const std::vector<std::string> lower_names = entry.list_lower_names();
   const auto check_mounts = [&]() -> Status {
     RACKPOOL_TRY(
@@ -29,8 +30,10 @@ Status TreeMounter::mount_checked_layers(const TreeEntry& entry) {
     return make_error(ErrorCode::io_error, "tree " + entry.layout.name + " has no overlay");
   };
   if (run_in_namespace(namespaces_.layers, check_mounts)) return {};
-  if (options_.dax_layers != nullptr)
-    RACKPOOL_TRY(options_.dax_layers->load_tables_unless_mapped(entry.tree->chain));
+  if (options_.dax_layers != nullptr) {
+    RACKPOOL_TRY(options_.dax_layers->load_tables_unless_mapped(
+        entry.tree->chain.bind_stop_token(stop_token)));
+  }
   std::unique_lock lock(mounting_mutex_, std::try_to_lock);
   if (!lock) {
     lock.lock();

@@ -18,7 +18,8 @@ class TreeMounter {
 
   // Mounts the tree in the layer namespace, unless it is mounted, and compares it with its
   // manifest.
-  [[nodiscard]] Status mount_checked_layers(const TreeEntry& entry);
+  [[nodiscard]] Status mount_checked_layers(const TreeEntry& entry,
+                                            const std::stop_token& stop_token = {});
   // `devices` is by layer index. `mount_checked_layers` mounts the other layers.
   [[nodiscard]] Status mount_dax_devices(TreeEntry& entry,
                                          const std::map<std::uint32_t, OpenDevice>& devices) const;

@@ -56,6 +56,19 @@ bool Pull::has_chain(const registry::Digest& chain_id) const {
   return image && std::ranges::count(image->layers, chain_id, &image::ImageLayer::chain_id) != 0;
 }
 
+ImagePuller::RunningPull::RunningPull(ImagePuller& puller, const std::string& tenant,
+                                      const Caller& caller)
+    : puller_(puller), caller_(caller) {
+  const std::lock_guard lock(puller_.mutex_);
+  entry_ = puller_.running_pulls_.emplace(tenant, this);
+  puller_.pull_started_.notify_one();
+}
+
+ImagePuller::RunningPull::~RunningPull() {
+  const std::lock_guard lock(puller_.mutex_);
+  puller_.running_pulls_.erase(entry_);
+}
+
 Tenant ImagePuller::get_tenant(const std::string& pod_namespace) const {
   if (!options_.tenant_from_namespace || pod_namespace.empty()) return {options_.tenant};
   return {pod_namespace, /*is_namespace=*/true};
@@ -66,15 +79,10 @@ std::shared_ptr<const Pull> ImagePuller::pull_image(const Tenant& tenant,
                                                     const registry::Credentials& credentials,
                                                     const Caller& caller) {
   const auto pull = std::make_shared<Pull>(Pull{tenant, reference});
-  std::unique_lock lock(mutex_);
-  const auto entry = running_pulls_.emplace(tenant.name, RunningPull{caller});
-  pull_started_.notify_one();
-  lock.unlock();
-  // After an exception, the entry would keep a pointer to the finished call.
+  const RunningPull running_pull(*this, tenant.name, caller);
   pull->image = catch_exceptions(
-      [&] { return pull_into_store(*pull, credentials, entry->second.stop_source.get_token()); });
-  lock.lock();
-  running_pulls_.erase(entry);
+      [&] { return pull_into_store(*pull, credentials, running_pull.get_stop_token()); });
+  const std::lock_guard lock(mutex_);
   FinishedPull& finished = finished_pulls_.emplace_front(FinishedPull{pull});
   if (pull->image) finished.image.emplace(tenant.name, pull->image->manifest_digest);
   return pull;
@@ -86,7 +94,7 @@ void ImagePuller::stop_cancelled_pulls(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     pull_started_.wait(lock, stop_token, [this] { return !running_pulls_.empty(); });
     for (auto& entry : running_pulls_) {
-      if (entry.second.caller.context->IsCancelled()) entry.second.stop_source.request_stop();
+      if (entry.second->caller_.context->IsCancelled()) entry.second->stop_source_.request_stop();
     }
     lock.unlock();
     std::ignore = catch_exceptions([this] { stop_blocking_pulls(); });
@@ -97,9 +105,9 @@ void ImagePuller::stop_cancelled_pulls(const std::stop_token& stop_token) {
 void ImagePuller::stop_blocking_pulls() {
   const auto may_block = [max_start_time =
                               steady_clock::now() - kLockProbeDelay](const auto& entry) {
-    const RunningPull& pull = entry.second;
-    return pull.caller.holds_snapshot_lock && pull.start_time < max_start_time &&
-           !pull.stop_source.stop_requested();
+    const RunningPull& pull = *entry.second;
+    return pull.caller_.holds_snapshot_lock && pull.start_time_ < max_start_time &&
+           !pull.stop_source_.stop_requested();
   };
   std::unique_lock lock(mutex_);
   if (std::ranges::none_of(running_pulls_, may_block)) return;
@@ -108,7 +116,7 @@ void ImagePuller::stop_blocking_pulls() {
   spdlog::warn("cancelling the pulls inside Prepare, because they block containerd's other calls");
   lock.lock();
   for (auto& entry : running_pulls_) {
-    if (may_block(entry)) entry.second.stop_source.request_stop();
+    if (may_block(entry)) entry.second->stop_source_.request_stop();
   }
 }
 

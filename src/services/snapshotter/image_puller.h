@@ -53,6 +53,26 @@ struct Caller {
 // Thread-safe.
 class ImagePuller {
  public:
+  // While it exists, it has a stop request once its Caller must stop waiting for a registry.
+  class RunningPull {
+   public:
+    // `tenant` is empty if the work stores no authorisation.
+    RunningPull(ImagePuller& puller, const std::string& tenant, const Caller& caller);
+    RunningPull(const RunningPull&) = delete;
+    ~RunningPull();
+
+    [[nodiscard]] std::stop_token get_stop_token() const { return stop_source_.get_token(); }
+
+   private:
+    friend class ImagePuller;
+
+    ImagePuller& puller_;
+    const Caller caller_;
+    const TimePoint start_time_ = std::chrono::steady_clock::now();
+    mutable std::stop_source stop_source_;
+    std::multimap<std::string, RunningPull*>::iterator entry_;
+  };
+
   ImagePuller(Backend backend, const ContainerdClient& containerd, const Options& options)
       : backend_(std::move(backend)), containerd_(containerd), options_(options) {}
 
@@ -84,11 +104,6 @@ class ImagePuller {
   [[nodiscard]] bool release_image(const TenantImage& image);
 
  private:
-  struct RunningPull {
-    Caller caller;
-    std::stop_source stop_source;
-    TimePoint start_time = std::chrono::steady_clock::now();
-  };
   struct FinishedPull {
     std::weak_ptr<const Pull> pull;
     // Unless the pull failed.
@@ -117,7 +132,7 @@ class ImagePuller {
   std::list<FinishedPull> finished_pulls_;
   std::list<RetainedPull> retained_pulls_;
   // By tenant.
-  std::multimap<std::string, RunningPull> running_pulls_;
+  std::multimap<std::string, RunningPull*> running_pulls_;
   std::condition_variable_any pull_started_;
   std::jthread cancellation_thread_{std::bind_front(&ImagePuller::stop_cancelled_pulls, this)};
 };

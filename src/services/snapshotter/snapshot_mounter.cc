@@ -60,14 +60,15 @@ api::MountList build_mounts(api::Kind kind, const fs::path& files_path, const fs
 
 RpcResult<mount::TreeKey> SnapshotMounter::select_tree(const Record& record,
                                                        const registry::Digest& chain_id,
-                                                       std::span<const std::string> tenants) {
+                                                       std::span<const std::string> tenants,
+                                                       const std::stop_token& stop_token) {
   std::optional<Error> first_error;
   for (const std::string& tenant : tenants) {
     mount::TreeKey tree{tenant, chain_id};
     if (tree == get_mounted_tree(record)) return tree;
     // This attach expires by itself, so it needs no record, and shows whether the tenant's shares
     // of mounts and tables have space.
-    auto mounts = mount_server_.attach(tree, image::Owner::tag);
+    auto mounts = mount_server_.attach(tree, image::Owner::tag, stop_token);
     if (mounts) {
       RACKPOOL_TRY(snapshots_.set_mounted_tree(record.info().name(), tree, /*marker_time_ns=*/0));
       return tree;
@@ -100,7 +101,8 @@ RpcResult<std::vector<fs::path>> SnapshotMounter::mount_tree(const Record& recor
 }
 
 RpcResult<api::MountList> SnapshotMounter::mount_snapshot(const Snapshot& snapshot,
-                                                          std::span<const std::string> tenants) {
+                                                          std::span<const std::string> tenants,
+                                                          const std::stop_token& stop_token) {
   const auto& [record, lower_layers] = snapshot;
   const DataDirectory& directory = snapshots_.get_directory();
   const std::uint64_t id = record.id();
@@ -111,8 +113,8 @@ RpcResult<api::MountList> SnapshotMounter::mount_snapshot(const Snapshot& snapsh
   const bool has_pool_layers = lower_layers.pool_record.has_value();
   std::string tenant = tenants.empty() ? "" : tenants.front();
   if (lower_layers.pool_record) {
-    RACKPOOL_ASSIGN(
-        tree, select_tree(record, decode_digest(lower_layers.pool_record->chain_id()), tenants));
+    RACKPOOL_ASSIGN(tree, select_tree(record, decode_digest(lower_layers.pool_record->chain_id()),
+                                      tenants, stop_token));
     RACKPOOL_ASSIGN(pool_paths, mount_tree(record, tree));
     tenant = tree.tenant;
     lower_paths.insert(lower_paths.end(), pool_paths.begin(), pool_paths.end());

@@ -15,9 +15,10 @@ class SnapshotMounter {
       : snapshots_(snapshots), mount_server_(mount_server) {}
 
   // `snapshot` is not committed. Its pooled layers come from the tree of the first of `tenants`
-  // that can be attached.
+  // that can be attached. `stop_token` is as for MountServer::attach.
   [[nodiscard]] RpcResult<api::MountList> mount_snapshot(const Snapshot& snapshot,
-                                                         std::span<const std::string> tenants);
+                                                         std::span<const std::string> tenants,
+                                                         const std::stop_token& stop_token = {});
   // Fails if containerd has unpacked the snapshot `key` while its lower layers may have been
   // absent.
   [[nodiscard]] RpcResult<void> check_lower_layers_were_mounted(const std::string& key);
@@ -25,7 +26,8 @@ class SnapshotMounter {
  private:
   // Also stores the result as the `mounted_tree` of `record`.
   RpcResult<mount::TreeKey> select_tree(const Record& record, const registry::Digest& chain_id,
-                                        std::span<const std::string> tenants);
+                                        std::span<const std::string> tenants,
+                                        const std::stop_token& stop_token);
   // Returns the paths of the layers, topmost first, and then that of the tree's marker.
   RpcResult<std::vector<std::filesystem::path>> mount_tree(const Record& record,
                                                            const mount::TreeKey& tree);

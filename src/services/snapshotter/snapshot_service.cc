@@ -44,7 +44,9 @@ RpcResult<api::MountList> SnapshotService::create_snapshot(const Context& contex
   RACKPOOL_ASSIGN(tenants, authorizer_.authorize_creation(context, request.key(), lower_layers));
   RACKPOOL_TRY(snapshots_.create_snapshot(kind, request));
   auto mounts = snapshots_.get_snapshot(request.key()).and_then([&](const Snapshot& snapshot) {
-    return mounter_.mount_snapshot(snapshot, tenants);
+    // A rebuild of lost tables downloads layers, as a pull does.
+    const ImagePuller::RunningPull pull(puller_, "", {&context, /*holds_snapshot_lock=*/true});
+    return mounter_.mount_snapshot(snapshot, tenants, pull.get_stop_token());
   });
   // If the removal fails too, containerd's garbage collection repeats it.
   if (!mounts) std::ignore = snapshots_.remove_snapshot(request.key());

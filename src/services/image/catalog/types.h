@@ -195,8 +195,10 @@ struct StoreCounters {
   std::uint64_t damaged_table_count = 0;
   // Of the pulls that succeeded.
   DurationCounts pull_durations;
-  // The current value.
+  // The current values.
   std::uint64_t protected_bytes = 0;
+  // Of the layer tables that refetches keep in memory.
+  std::uint64_t refetch_table_bytes = 0;
 };
 
 struct StoredTrace {

@@ -40,8 +40,8 @@ struct ImageLimits {
   // For the tables and zstd windows of one tenant's loads on a node. It holds one layer at the
   // limits.
   std::uint64_t max_load_memory_bytes = std::uint64_t{1280} << 20;
-  // For the zstd windows of one tenant's refetches on a node. It is separate, so that no pull can
-  // fail the read of a running container.
+  // For the zstd windows of one tenant's refetches on a node, and as much again for their layer
+  // tables. It is separate, so that no pull can fail the read of a running container.
   std::uint64_t max_refetch_memory_bytes = std::uint64_t{1280} << 20;
   // For one tenant's merges on a node. A merge that needs more runs as the tenant's only large one.
   std::uint64_t max_merge_memory_bytes = std::uint64_t{1024} << 20;

@@ -49,11 +49,15 @@ struct TreeOpener {
 
   Result<OpenLayer> open_layer(const ImageLayer& layer) {
     Result<OpenLayer> opened = open_pulled_layer(context, record, layer, stop_token);
+    if (opened || !is_refusal(opened.error())) return opened;
     // An unreachable pool may still have the table, so the registry's answer is not final.
-    if (!opened && is_refusal(opened.error()) && !context.pool.run_once(&Session::check_attached))
+    if (!context.pool.run_once(&Session::check_attached)) {
       return make_error(ErrorCode::unavailable,
                         "the pool is unreachable, and " + opened.error().describe());
-    return opened;
+    }
+    // The pool may have become reachable while the registry was asked.
+    RACKPOOL_ASSIGN(found, find_layer_table(context, layer));
+    return found ? *found : opened;
   }
 
   // A merge that the memory budget refuses frees its tree, waits, and starts again with twice the

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
@@ -154,9 +155,14 @@ Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request
   }
   if (!candidate.fetcher) {
     // After an error, such as a full disk, `load_table` looks for the table again and has retries.
+    const TablePointer file =
+        context_.tables.find_table(make_layer_table_name(*origin.layer)).value_or(nullptr);
+    if (!file) return candidate;
+    const Result<TableCharge> charge = charge_table(origin.record->tenant, file->get_size());
+    if (!charge) return candidate;
     const auto table = find_layer_table(context_, *origin.layer).value_or(std::nullopt);
     if (!table) return candidate;
-    candidate.fetcher = add_fetcher(*origin.layer, *table);
+    candidate.fetcher = add_fetcher(*origin.layer, *table, *charge);
   }
   const auto pages = candidate.fetcher->get_pages();
   if (request.page_index >= pages.size() ||
@@ -170,8 +176,46 @@ Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request
   return candidate;
 }
 
-std::shared_ptr<SpanFetcher> Refetcher::add_fetcher(
-    const ImageLayer& layer, OpenLayer table, std::shared_ptr<MemoryBudget::Charge> table_charge) {
+Result<Refetcher::TableCharge> Refetcher::charge_table(const std::string& tenant,
+                                                       std::uint64_t size) {
+  const auto charge = std::make_shared<MemoryBudget::Charge>(table_budget_, tenant);
+  const std::lock_guard lock(mutex_);
+  // The budget never refuses a small table, so it alone would not limit their total.
+  while (sum_table_bytes() + size > max_table_bytes_ && close_unused_fetcher()) {
+  }
+  while (true) {
+    // A table above the budget is admitted as its tenant's only large one.
+    const Status status = charge->set_charge(std::min(size, max_table_bytes_));
+    if (status || !close_unused_fetcher()) return status.map([&] { return charge; });
+  }
+}
+
+std::uint64_t Refetcher::sum_table_bytes() const {
+  std::uint64_t table_bytes = 0;
+  for (const auto& [name, fetcher] : fetchers_)
+    table_bytes += fetcher.value ? fetcher.value->get_table_bytes() : 0;
+  return table_bytes;
+}
+
+std::uint64_t Refetcher::get_table_bytes() {
+  const std::lock_guard lock(mutex_);
+  return sum_table_bytes();
+}
+
+bool Refetcher::close_unused_fetcher() {
+  // An ended thread holds its fetcher until it is joined.
+  join_ended_threads();
+  auto unused = std::views::values(fetchers_) | std::views::filter([](const auto& fetcher) {
+                  return fetcher.value.use_count() == 1;
+                });
+  const auto oldest = std::ranges::min_element(unused, {}, &CacheEntry<SpanFetcher>::use_time);
+  if (oldest == unused.end()) return false;
+  (*oldest).value.reset();
+  return true;
+}
+
+std::shared_ptr<SpanFetcher> Refetcher::add_fetcher(const ImageLayer& layer, OpenLayer table,
+                                                    TableCharge table_charge) {
   // The deleter owns the charge.
   const std::shared_ptr<SpanFetcher> fetcher(
       new SpanFetcher(context_, page_buffer_, std::move(table)),
@@ -323,12 +367,14 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
 
 Status Refetcher::load_table(const Candidate& candidate, Fetch& fetch) {
   const LayerSource& origin = candidate.origin;
+  // The size of a table on the disk is known before it is read.
+  const TablePointer file = context_.tables.find_on_disk(make_layer_table_name(*origin.layer));
+  Result<TableCharge> charge = charge_table(origin.record->tenant, file ? file->get_size() : 0);
+  RACKPOOL_TRY(charge);
   const auto keep_table = [&](const OpenLayer& table) -> Status {
-    auto charge = std::make_shared<MemoryBudget::Charge>(context_.refetch_memory_budget,
-                                                         origin.record->tenant);
-    if (!context_.tables.find_on_disk(make_layer_table_name(*origin.layer)))
-      RACKPOOL_TRY(charge->charge_memory(table.bytes.size));
-    std::ignore = add_fetcher(*origin.layer, table, std::move(charge));
+    if (!file) charge = charge_table(origin.record->tenant, table.bytes.size);
+    RACKPOOL_TRY(charge);
+    std::ignore = add_fetcher(*origin.layer, table, *charge);
     return {};
   };
   return origin.try_credentials(

@@ -42,6 +42,8 @@ class Refetcher {
   [[nodiscard]] Status read_page(const Request& request);
   // Frees the memory and the spill files that no read has used for kSpillTimeout.
   void close_idle_sources();
+  // Returns the bytes of the layer tables that it keeps in memory.
+  [[nodiscard]] std::uint64_t get_table_bytes();
 
  private:
   // Stands for the layer table in `Source::fetches`, and for all spans in `Source::failures`.
@@ -49,6 +51,7 @@ class Refetcher {
   // Of the node. Beyond it, a fetch starts only if its registry has no other.
   static constexpr std::int64_t kMaxFetchCount = 256;
 
+  using TableCharge = std::shared_ptr<MemoryBudget::Charge>;
   struct Source;
   struct Read {
     const Request& request;
@@ -129,11 +132,17 @@ class Refetcher {
   [[nodiscard]] Result<bool> advance_read(Read& read);
   [[nodiscard]] Result<Candidate> prepare_candidate(const Request& request,
                                                     const LayerSource& origin);
-  [[nodiscard]] std::shared_ptr<SpanFetcher> add_fetcher(
-      const ImageLayer& layer, OpenLayer table,
-      std::shared_ptr<MemoryBudget::Charge> table_charge = {});
+  // Makes space in `table_budget_` by closing unused fetchers. Fails with `full` if the others
+  // leave too little.
+  [[nodiscard]] Result<TableCharge> charge_table(const std::string& tenant, std::uint64_t size);
+  [[nodiscard]] std::shared_ptr<SpanFetcher> add_fetcher(const ImageLayer& layer, OpenLayer table,
+                                                         TableCharge table_charge);
   // Sets `error` if the candidate has failed.
   [[nodiscard]] FetchState advance_candidate(Read& read, const Candidate& candidate, Error& error);
+  // These two require `mutex_`. The second closes the least recently used fetcher that no read or
+  // fetch holds, and returns false if there is none.
+  [[nodiscard]] std::uint64_t sum_table_bytes() const;
+  [[nodiscard]] bool close_unused_fetcher();
   // These four require `mutex_`. A pause can begin between any two readings of the clock, so one
   // decision uses one `now`.
   [[nodiscard]] bool has_read_expired(const Read& read, const Source& source, TimePoint now);
@@ -153,6 +162,10 @@ class Refetcher {
   // Of the reads for which the pool has been unreachable since their arrival.
   RetryTimeout pool_timeout_{context_.options.retry_timeout};
   PageBuffer page_buffer_;
+  const std::uint64_t max_table_bytes_ = context_.options.limits.max_refetch_memory_bytes;
+  // Of the fetchers' tables. A span needs its table and its window at once, so they share no
+  // budget.
+  MemoryBudget table_budget_{max_table_bytes_, context_.options.limits.memory_headroom_bytes};
   // By registry, blob and tenant, so that one that stalls leaves fetches for the others.
   RequestAdmission admission_{kMaxFetchCount};
   std::mutex mutex_;
