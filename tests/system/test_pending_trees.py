@@ -57,7 +57,7 @@ def restart_without_tables(rack, registry):
 def start_rack_without_registry_retries(make_rack, tmp_path):
     config = tmp_path / "rackpool.toml"
     config.write_text("[registry]\nmax_attempts = 1\n")
-    return make_rack(2, "64MiB", config=config)
+    return make_rack(2, "32MiB", config=config)
 
 
 def test_read_between_restore_attempts_uses_the_registry(rack, registry):

@@ -7,7 +7,7 @@ import shutil
 import signal
 import sqlite3
 import subprocess
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 
 import grpc
@@ -281,10 +281,15 @@ def test_torn_snapshot_record_is_refused(create_machine_rack, tmp_path, damage):
     rack.program = create_machine_rack().program
     start_rack(rack, tmp_path / "pool", "file")
     snapshots = Snapshots(rack)
-    # A page that breaks the database's structure makes the node refuse the connection.
-    with snapshots.channel, suppress(grpc.RpcError):
-        snapshots.call_method("Cleanup", "Empty", timeout_s=2)
-        assert snapshots.list_snapshots() == {}
+    with snapshots.channel:
+        # A zeroed page ends its row's list of pages, which fails the whole table.
+        if damage == "zero_page":
+            with pytest.raises(grpc.RpcError):
+                snapshots.call_method("Cleanup", "Empty", timeout_s=2)
+            assert "the snapshotter cannot serve containerd" in rack.read_log(0)
+        else:
+            snapshots.call_method("Cleanup", "Empty")
+            assert snapshots.list_snapshots() == {}
     assert str(database) in rack.read_log(0) and (snapshots.directory / "data/1/fs").exists()
 
 

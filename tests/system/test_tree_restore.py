@@ -196,7 +196,7 @@ def test_slow_restore_keeps_the_superseded_image_of_a_container(make_rack, regis
 def test_kept_mount_is_readable_after_a_failed_background_restore(make_rack, registry, tmp_path):
     config = tmp_path / "rackpool.toml"
     config.write_text('[images]\nretry_timeout = "1s"\n')
-    rack = make_rack(2, "64MiB", config=config)
+    rack = make_rack(2, "32MiB", config=config)
     root = rack.mount_image(registry.push_image("app", build_image([{"file": b"contents" * 999}])))
     with open(root / "file", "rb", buffering=0) as file:
         rack.inject_fault("kill", 0)

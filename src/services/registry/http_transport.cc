@@ -39,6 +39,8 @@ struct Exchange {
   bool has_begun = false;
   bool is_ended_by_receiver = false;
   bool has_refused_address = false;
+  // Of the latest `socket` call, or zero. libcurl reports its failure as a refused connection.
+  int socket_error_number = 0;
   HttpResponse response;
 };
 
@@ -153,7 +155,10 @@ curl_socket_t open_socket(void* context, curlsocktype, curl_sockaddr* peer) {
     exchange.has_refused_address = true;
     return CURL_SOCKET_BAD;
   }
-  return ::socket(peer->family, peer->socktype | SOCK_CLOEXEC, peer->protocol);
+  const int descriptor = ::socket(peer->family, peer->socktype | SOCK_CLOEXEC, peer->protocol);
+  // A machine without IPv6 still connects to the host's other addresses.
+  exchange.socket_error_number = descriptor < 0 && errno != EAFNOSUPPORT ? errno : 0;
+  return descriptor;
 }
 
 AddressScope get_peer_scope(const Exchange& exchange) {
@@ -247,6 +252,11 @@ HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& 
         concatenate("a registry or an image refers to this internal address; add "
                     "[registry.hosts.\"",
                     exchange.request.url.get_authority(), "\"] to the settings to permit it"));
+  }
+  if (exchange.socket_error_number != 0 && code == CURLE_COULDNT_CONNECT) {
+    return fail(
+        TransportFailure::unreachable,
+        "cannot create a socket: " + std::generic_category().message(exchange.socket_error_number));
   }
   // A proxy that does not open a tunnel has made no connection to the server.
   long tunnel_status = 0;

@@ -49,9 +49,11 @@ Result<RecordTable> RecordTable::open_table(const std::filesystem::path& state_d
 Result<LoadedRecords> RecordTable::load_records() const {
   RACKPOOL_ASSIGN(rows, database_->query_rows("SELECT name, record, checksum FROM snapshots"));
   RACKPOOL_ASSIGN(id_rows, database_->query_rows("SELECT id FROM deleted_ids"));
-  if (const Status status = database_->check_integrity(); !status)
-    spdlog::error("snapshot records may be missing: {}", status.error().describe());
   LoadedRecords loaded;
+  if (const Status status = database_->check_integrity(); !status) {
+    loaded.has_damage = true;
+    spdlog::error("snapshot records may be missing: {}", status.error().describe());
+  }
   for (const SqlRow& row : id_rows) loaded.deleted_ids.insert(row[0].integer);
   for (const SqlRow& row : rows) {
     Record record;
@@ -60,7 +62,7 @@ Result<LoadedRecords> RecordTable::load_records() const {
       loaded.records.push_back(std::move(record));
       continue;
     }
-    ++loaded.damaged_count;
+    loaded.has_damage = true;
     spdlog::error(
         "the record of snapshot {} in {} is damaged, and its files are kept. Remove the container "
         "or image that has the snapshot",

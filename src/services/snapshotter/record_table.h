@@ -17,8 +17,8 @@ namespace rackpool::snapshotter {
 
 struct LoadedRecords {
   std::vector<Record> records;
-  // The rows that do not match their checksum. They stay in the table.
-  std::size_t damaged_count = 0;
+  // Whether a row does not match its checksum, or may be missing. Such rows stay in the table.
+  bool has_damage = false;
   // The ids that `delete_last_record` has added.
   std::set<std::uint64_t> deleted_ids;
 };

@@ -51,7 +51,7 @@ Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open_store(const fs::path&
   RACKPOOL_ASSIGN(data_ids, directory.list_data_ids());
   std::unique_ptr<SnapshotStore> store(
       new SnapshotStore(std::move(directory), std::move(table), mount_server));
-  store->has_damaged_record_ = loaded.damaged_count != 0 || !unmigrated_ids.empty();
+  store->has_damaged_record_ = loaded.has_damage || !unmigrated_ids.empty();
   store->deleted_ids_ = loaded.deleted_ids;
   std::set<std::uint64_t> ids(unmigrated_ids.begin(), unmigrated_ids.end());
   for (Record& record : loaded.records) {
@@ -62,8 +62,9 @@ Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open_store(const fs::path&
   RACKPOOL_TRY(mount_server.unmap_other_owners(ids));
   ids.merge(loaded.deleted_ids);
   for (const std::uint64_t id : data_ids) {
+    if (!ids.insert(id).second) continue;
     // A crash between `create_data` and the record's commit leaves empty data.
-    if (!ids.insert(id).second || store->directory_.remove_empty_data(id)) continue;
+    if (!store->has_damaged_record_ && store->directory_.remove_empty_data(id)) continue;
     store->has_unowned_data_ = true;
     spdlog::error("{} has no snapshot record, and is kept. Delete it if no container needs it",
                   store->directory_.get_files_path(id).parent_path().native());
