@@ -60,7 +60,8 @@ void PinTable::change_pins(std::span<const SegmentId> segments, bool is_pinned) 
     port_.execute_unordered(operations);
     std::erase_if(operations, [&](const WordOperation& operation) {
       return ((operation.result & mask) == 0) == is_pinned ||
-             (operation.kind != WordOperation::Kind::load && operation.result == operation.expected);
+             (operation.kind != WordOperation::Kind::load &&
+              operation.result == operation.expected);
     });
     for (WordOperation& operation : operations) {
       operation = {WordOperation::Kind::compare_exchange, operation.offset, operation.result ^ mask,

@@ -5,9 +5,13 @@
 
 namespace rackpool {
 
-BatchValidator::BatchValidator(Port& port, const Layout& layout, Runtime& runtime, std::span<const Lookup> lookups,
-                               const TransactionTrace& first_pass)
-    : port_(port), layout_(layout), runtime_(runtime), lookups_(lookups), previous_pass_(first_pass) {
+BatchValidator::BatchValidator(Port& port, const Layout& layout, Runtime& runtime,
+                               std::span<const Lookup> lookups, const TransactionTrace& first_pass)
+    : port_(port),
+      layout_(layout),
+      runtime_(runtime),
+      lookups_(lookups),
+      previous_pass_(first_pass) {
   update_stripes();
 }
 
@@ -34,7 +38,8 @@ bool BatchValidator::update_stripes() {
         mix_bits(mix_bits(version.writer) + version.sequence);
   }
   for (std::size_t index = 0; index < stripes_.size(); ++index) {
-    if (may_have_risen(previous_stripes[index], stripes_[index]) && digests_[index] != previous_digests[index])
+    if (may_have_risen(previous_stripes[index], stripes_[index]) &&
+        digests_[index] != previous_digests[index])
       return true;
   }
   return false;

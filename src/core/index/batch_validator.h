@@ -32,8 +32,8 @@ namespace rackpool {
 class BatchValidator {
  public:
   // `lookups` hold the results of `first_pass`, and later those of each repetition.
-  BatchValidator(Port& port, const Layout& layout, Runtime& runtime, std::span<const Lookup> lookups,
-                 const TransactionTrace& first_pass);
+  BatchValidator(Port& port, const Layout& layout, Runtime& runtime,
+                 std::span<const Lookup> lookups, const TransactionTrace& first_pass);
 
   [[nodiscard]] bool validate_pass(const TransactionTrace& pass);
 

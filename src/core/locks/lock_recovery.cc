@@ -100,8 +100,7 @@ bool LockRecovery::mark_pending() {
   const BucketArray part{layout_.lock_grants + next_bucket_ * kLineBytes,
                          std::min(kPartBucketCount, layout_.locks.bucket_count - next_bucket_)};
   const std::uint64_t pending =
-      kPendingCanary |
-      (mix_bits(to_integer(membership_.load_epoch())) & ~kCanaryTypeMask);
+      kPendingCanary | (mix_bits(to_integer(membership_.load_epoch())) & ~kCanaryTypeMask);
   std::vector<WordOperation> changes;
   scan_buckets(port_, part, is_canary_missing, [&](PoolOffset offset, std::uint64_t) {
     if (is_last_word_of_line(offset)) changes.push_back({kCompareExchange, offset, pending, 0});
@@ -110,8 +109,7 @@ bool LockRecovery::mark_pending() {
   for (const WordOperation& change : changes) {
     if (!is_canary_missing(change.result)) continue;
     const std::uint64_t word = change.result == 0 ? pending : change.result;
-    validations_.push_back(
-        {kCompareExchange, change.offset, kValidCanary, word});
+    validations_.push_back({kCompareExchange, change.offset, kValidCanary, word});
   }
   next_bucket_ = (next_bucket_ + part.bucket_count) % layout_.locks.bucket_count;
   return next_bucket_ == 0;

@@ -59,8 +59,7 @@ bool may_be_lock_of_name(Port& port, const Layout& layout, const LockEntry& entr
                          std::uint64_t name_hash) {
   if (!is_same_lock(entry.word, get_lock_fingerprint(name_hash))) return false;
   // Load locks have no names.
-  if (entry.slot >= layout.locks.get_end_offset())
-    return true;
+  if (entry.slot >= layout.locks.get_end_offset()) return true;
   const std::uint64_t name = port.load_word(get_lock_name_offset(layout, entry.slot));
   return name == encode_lock_name(entry, name_hash) || name != add_name_check(entry, name >> 32);
 }
