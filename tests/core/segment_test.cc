@@ -191,6 +191,8 @@ std::uint64_t shorten_prefix(std::uint64_t word) {
 class StrayStoreTest : public SegmentTest, public testing::WithParamInterface<StrayStore> {};
 
 TEST_P(StrayStoreTest, LosesNoValueAndLeaksNoSegment) {
+  // It keeps the pool running, because a changed word of a stopped pool makes its file torn.
+  const Node idle_node = join_node(2);
   {
     Node writer = join_node(1);
     Session session = get_or_throw(writer.open_session());
