@@ -98,9 +98,9 @@ Status FilePool::start_missing_executor(Duration timeout) {
   // Before the launch lock, which a process that cannot reach the file must leave to others.
   RACKPOOL_ASSIGN(file, reopen_file());
   std::error_code error;
-  const std::filesystem::path path = canonical(file.get_path(), error);
-  errno = error.value();
-  if (error) return make_system_error(concatenate("cannot resolve pool file ", file.get_path()));
+  std::filesystem::path path = canonical(file.get_path(), error);
+  // The file has just been opened, so it has no name, as that of `rackpool replay`.
+  if (error) path = concatenate("/proc/", getpid(), "/fd/", file_.get_descriptor());
   const auto interval_index = get_system_runtime().get_time().time_since_epoch() / kLaunchInterval;
   if (!file.try_lock_launch_interval(interval_index) || file_.is_incarnation_locked(kServerLock))
     return {};
