@@ -268,6 +268,8 @@ TEST_F(HistoryTest, AcceptsDamagedScanOnlyAfterAWildStore) {
   add_fault(FaultKind::scribble, 2, 12, 13);
   expect_violation(Check::damage_containment);
   add_record(RecordKind::put, 1, 2, 2, Outcome::ok, 1);
+  expect_violation(Check::damage_containment);
+  add_fault(FaultKind::executor, 0, 3, 4);
   expect_no_violation();
   add_record(RecordKind::put, 15, 16, 3, Outcome::ok, 2);
   expect_violation(Check::damage_containment);
@@ -277,6 +279,7 @@ TEST_F(HistoryTest, DamagedScanMayLackOnlyAnAbsentOrExposedKey) {
   add_record(RecordKind::read, 20, 21, 0, Outcome::not_found).variant = 1;
   expect_no_violation();
   add_record(RecordKind::put, 1, 2, 2, Outcome::ok, 1);
+  add_fault(FaultKind::executor, 0, 3, 4);
   add_fault(FaultKind::scribble, 1, 10, 11);
   expect_violation(Check::linearizability);
   add_fault(FaultKind::scribble, 2, 12, 13);
@@ -284,6 +287,7 @@ TEST_F(HistoryTest, DamagedScanMayLackOnlyAnAbsentOrExposedKey) {
 }
 
 TEST_F(HistoryTest, CorruptKeyWithoutAHistoryNeedsAnExposedWrite) {
+  add_fault(FaultKind::executor, 0, 495, 496);
   add_fault(FaultKind::scribble, 1, 500, 501);
   add_record(RecordKind::unrecorded_corrupt_read, 600, 601).subject = 7;
   add_record(RecordKind::unrecorded_write, 490, 491, 1).subject = 8;

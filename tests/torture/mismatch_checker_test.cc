@@ -41,11 +41,26 @@ TEST_F(MismatchTest, ValueNeedsAnEarlierWildStore) {
 
 TEST_F(MismatchTest, MovedValueExplainsAMismatchOnlyUntilItIsSuperseded) {
   add_record(RecordKind::put, 1, 2, 1, Outcome::ok, 1);
+  add_fault(FaultKind::executor, 0, 3, 4);
   add_fault(FaultKind::scribble, 1, 9, 11);
   add_wild_store(10, 0);
   add_mismatch(9000, /*is_value=*/true);
   expect_no_violation();
   add_record(RecordKind::put, 500, 501, 2, Outcome::ok, 2);
+  expect_violation(Check::checksum_mismatch);
+}
+
+TEST_F(MismatchTest, SupersededValueExplainsOnlyMismatchesOfItsOwnSlot) {
+  add_record(RecordKind::put, 1, 10, 1, Outcome::ok, 1);
+  add_fault(FaultKind::scribble, 1, 9, 11);
+  add_wild_store(10, 0);
+  add_mismatch(400, /*is_value=*/true);
+  add_record(RecordKind::put, 500, 501, 2, Outcome::ok, 2);
+  add_mismatch(9000, /*is_value=*/true);
+  expect_no_violation();
+  Record& other = add_record(RecordKind::checksum_mismatch, 9001, 9001, 0, Outcome::ok, 8192);
+  other.expected = 4096;
+  other.variant = 1;
   expect_violation(Check::checksum_mismatch);
 }
 

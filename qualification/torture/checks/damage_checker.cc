@@ -20,9 +20,12 @@ void DamageChecker::finish(const Timeline& timeline, Duration lease_duration,
     return damage.start - (is_mismatch ? 2 * lease_duration.count() : 0);
   };
   // A writer that supersedes a destroyed header reports a mismatch, and leaves the slot in place.
-  const auto may_have_left_slot = [&](const ExposedValue& value) {
+  // That slot keeps its pool offset until it is cleaned, and then has the offset 0.
+  const auto may_have_left_slot = [&](const ExposedValue& value, const Record& later) {
+    const bool has_offset = later.kind == RecordKind::checksum_mismatch && later.value != 0;
     return std::ranges::any_of(damage_records_, [&](const Record& damage) {
       return damage.kind == RecordKind::checksum_mismatch &&
+             (!has_offset || damage.value == later.value) &&
              get_start(damage) <= value.superseded_by &&
              timeline.is_damage_possible(value.write, damage.end);
     });
@@ -36,7 +39,7 @@ void DamageChecker::finish(const Timeline& timeline, Duration lease_duration,
       const ExposedValue& value = entry.second;
       return value.write.start <= damage.end &&
              timeline.is_damage_possible(value.write, damage.end) &&
-             (value.superseded_by >= get_start(damage) || may_have_left_slot(value));
+             (value.superseded_by >= get_start(damage) || may_have_left_slot(value, damage));
     });
     if (is_explained) continue;
     report.add_violation(

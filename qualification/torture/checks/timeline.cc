@@ -8,6 +8,7 @@ namespace {
 
 // A round trip that began before the end of a delay is delayed in full.
 constexpr Timestamp kMaxDelayNs = 400'000'000;
+constexpr Timestamp kMaxExposureNs = 100'000'000;
 
 bool slows_node(FaultKind kind) {
   return kind == FaultKind::pause || kind == FaultKind::stall || kind == FaultKind::delay ||
@@ -78,15 +79,24 @@ bool Timeline::is_damage_possible(const Record& write, Timestamp time) const {
   if (found == incarnations_.end()) return false;
   return std::ranges::any_of(found->second.scribbles, [&](std::size_t index) {
     const Fault& scribble = faults_[index];
-    return scribble.injection_start <= time && scribble.heal_end >= write.start &&
-           (write.outcome == Outcome::unknown ||
-            scribble.injection_start <= get_exposure_end(scribble.node, write.end));
+    if (scribble.injection_start > time || scribble.heal_end < write.start) return false;
+    if (write.outcome == Outcome::unknown || scribble.injection_start <= write.end) return true;
+    return scribble.injection_start <= get_exposure_end(scribble.node, write.end) &&
+           has_executor_failure(write.start, scribble.heal_end);
+  });
+}
+
+// Whether a successor of the executor may have lacked its record of saved lines in [start, end].
+bool Timeline::has_executor_failure(Timestamp start, Timestamp end) const {
+  return std::ranges::any_of(faults_, [&](const Fault& fault) {
+    return (fault.kind == FaultKind::executor || fault.kind == FaultKind::pool_restart ||
+            fault.kind >= FaultKind::external) &&
+           fault.injection_start <= end && fault.heal_end >= start - kMaxExposureNs;
   });
 }
 
 // A value leaves the fault box once its writer has run for 100 ms with a healthy link.
 Timestamp Timeline::get_exposure_end(std::uint16_t node, Timestamp save_time) const {
-  constexpr Timestamp kMaxExposureNs = 100'000'000;
   Timestamp start = save_time;
   for (Timestamp previous = kMinTimestamp; std::exchange(previous, start) != start;) {
     for (const Fault& fault : faults_) {

@@ -53,8 +53,8 @@ class Timeline {
 
   // Returns a time by which `incarnation` was revoked, or kMaxTimestamp.
   [[nodiscard]] Timestamp get_revocation_time(Incarnation incarnation) const;
-  // Whether the writer had issued wild stores by `time`, while the value of `write` was in its
-  // fault box. Nothing else may damage a value.
+  // Whether the writer had issued wild stores by `time`, before the value of `write` was saved, or
+  // before it was sealed and after an executor failure. Nothing else may damage a value.
   [[nodiscard]] bool is_damage_possible(const Record& write, Timestamp time) const;
   // Whether `successor` may have taken `load` over from another node: a fault has just slowed that
   // node, or the two durations prove that only its thread was starved.
@@ -71,6 +71,7 @@ class Timeline {
   void add_join(const Record& record);
   void add_fault_record(const Record& record);
   [[nodiscard]] Timestamp get_exposure_end(std::uint16_t node, Timestamp save_time) const;
+  [[nodiscard]] bool has_executor_failure(Timestamp start, Timestamp end) const;
   IncarnationFacts& get_facts(const Record& record);
 
   std::unordered_map<Incarnation, IncarnationFacts> incarnations_;

@@ -281,10 +281,11 @@ void BlockChecker::change_slot(Incarnation issuer, std::uint64_t previous, std::
   check_unreferenced(range, "linked");
   for (Line& line : get_lines(range)) {
     line.is_linked = true;
+    line.object_offset = (&line - &lines_[range.begin]) * kLineBytes;
     line.link_time = scheduler_.get_time();
     line.value = value;
     line.writer = writer;
-    if (line.is_damaged && writer == issuer) values_.mark_damaged(value);
+    if (line.is_damaged && writer == issuer) values_.mark_damaged(value, line.object_offset);
   }
   if (writer != issuer) RACKPOOL_COUNT_CASE("fault_box.moved_foreign_value");
   check_fault_box(range, get_permission(range.begin));
@@ -297,7 +298,7 @@ void BlockChecker::handle_line_change(Incarnation issuer, PoolOffset offset, Byt
   if (!line.is_damaged) return check_unreferenced(range, "overwritten");
   RACKPOOL_COUNT_CASE("fault_box.damaged_line");
   // An unlinked version may still have readers. Only its writer's wild stores excuse `corrupt`.
-  if (line.writer == issuer) values_.mark_damaged(line.value);
+  if (line.writer == issuer) values_.mark_damaged(line.value, line.object_offset);
 }
 
 void BlockChecker::check_rolled_back(Incarnation incarnation) {

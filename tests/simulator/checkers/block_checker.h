@@ -42,6 +42,8 @@ class BlockChecker final : public PoolObserver {
     // Since the segment was last free.
     bool is_allocated = false;
     bool is_damaged = false;
+    // The line's offset within its object.
+    std::uint32_t object_offset = 0;
     // The value that the line belongs to while it is linked.
     ValueId value = kNoValue;
     // The incarnation that first published the line's object. Moving the object keeps it.

@@ -97,6 +97,8 @@ class Search {
         return state != precondition.value;
       case Precondition::Kind::is_damaged:
         return is_damaged_[state];
+      case Precondition::Kind::is_damaged_or_absent:
+        return is_damaged_[state] || state == kNoValue;
     }
     return false;
   }
@@ -198,6 +200,8 @@ std::string describe_operation(const RegisterOperation& operation) {
     text += " saw other than " + describe_value(precondition.value);
   } else if (precondition.kind == Precondition::Kind::is_damaged) {
     text += " saw a damaged value";
+  } else if (precondition.kind == Precondition::Kind::is_damaged_or_absent) {
+    text += " saw a damaged value or a destroyed header";
   }
   if (operation.written) text += " wrote " + describe_value(*operation.written);
   return text;

@@ -21,7 +21,7 @@ inline constexpr LogicalTime kNever = std::numeric_limits<LogicalTime>::max();
 
 // A condition on the register at the operation's linearization point.
 struct Precondition {
-  enum class Kind { any, equals, differs, is_damaged };
+  enum class Kind { any, equals, differs, is_damaged, is_damaged_or_absent };
   Kind kind = Kind::any;
   ValueId value = kNoValue;
 

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "core/index/object_format.h"
 #include "simulator/checkers/value_pattern.h"
 
 namespace rackpool::simulation {
@@ -56,7 +57,13 @@ ValueChecker::PendingWrite ValueChecker::begin_write(const Call& call, KeyIndex 
   return {key, history.operations.size() - 1};
 }
 
-void ValueChecker::finish_write(Operation& operation, const Error* error) {
+Kind ValueChecker::get_corrupt_precondition(KeyIndex key, LogicalTime invoked) const {
+  const KeyHistory& history = keys_[key];
+  return history.header_damage_time || invoked < history.repair_time ? Kind::is_damaged_or_absent
+                                                                     : Kind::is_damaged;
+}
+
+void ValueChecker::finish_write(KeyIndex key, Operation& operation, const Error* error) {
   pending_values_[&scheduler_.get_current_task()].clear();
   if (error != nullptr && error->code == ErrorCode::outcome_unknown) {
     RACKPOOL_COUNT_CASE("linearizability.outcome_unknown");
@@ -72,7 +79,7 @@ void ValueChecker::finish_write(Operation& operation, const Error* error) {
   } else if (error->code == ErrorCode::not_found) {
     operation.effect.precondition = {Kind::equals, kNoValue};
   } else if (error->code == ErrorCode::corrupt) {
-    operation.effect.precondition.kind = Kind::is_damaged;
+    operation.effect.precondition.kind = get_corrupt_precondition(key, operation.effect.invoked);
     operation.version.reset();
   } else {
     operation.has_effect = false;
@@ -91,7 +98,7 @@ void ValueChecker::finish_publish(const Call& call, const PendingWrite& write,
   }
   if (result) bind_version(value, *result);
   if (has_error(result, ErrorCode::full)) RACKPOOL_COUNT_CASE("linearizability.refused_write");
-  finish_write(operation, result ? nullptr : &result.error());
+  finish_write(write.key, operation, result ? nullptr : &result.error());
   if (!operation.effect.written) std::erase(keys_[write.key].unversioned_values, value);
 }
 
@@ -107,14 +114,18 @@ void ValueChecker::finish_erase(const Call& call, const PendingWrite& write, con
                          {ErrorCode::outcome_unknown, ErrorCode::not_found, ErrorCode::corrupt});
     if (result) operation.effect.precondition = {Kind::differs, kNoValue};
   }
-  finish_write(operation, result ? nullptr : &result.error());
+  finish_write(write.key, operation, result ? nullptr : &result.error());
 }
 
-void ValueChecker::finish_repair(const PendingWrite& write) {
+void ValueChecker::finish_repair(const PendingWrite& write, bool has_succeeded) {
   pending_values_[&scheduler_.get_current_task()].clear();
-  RegisterOperation& effect = keys_[write.key].operations[write.operation_index].effect;
+  KeyHistory& history = keys_[write.key];
+  RegisterOperation& effect = history.operations[write.operation_index].effect;
   effect.returned = fences_.advance_time();
   effect.precondition.kind = Kind::is_damaged;
+  if (!has_succeeded || history.header_damage_time.value_or(kNever) > effect.invoked) return;
+  history.header_damage_time.reset();
+  history.repair_time = effect.returned;
 }
 
 void ValueChecker::cancel_write(const PendingWrite& write) {
@@ -194,7 +205,7 @@ void ValueChecker::record_read(const Call& call, KeyIndex key, const Result<Valu
     operation.effect.precondition = {Kind::equals, kNoValue};
   } else {
     RACKPOOL_COUNT_CASE("values.corrupt_read");
-    operation.effect.precondition.kind = Kind::is_damaged;
+    operation.effect.precondition.kind = get_corrupt_precondition(key, call.invoked);
   }
   RACKPOOL_TRACE(recorder_, "key ", key, ": ", describe_operation(operation.effect));
   keys_[key].operations.push_back(operation);
@@ -213,8 +224,13 @@ void ValueChecker::check_view_load(const Call& call, KeyIndex key, const ValueIn
   }
 }
 
-void ValueChecker::mark_damaged(ValueId value) {
-  if (value != kNoValue) is_damaged_[value] = true;
+void ValueChecker::mark_damaged(ValueId value, std::size_t object_offset) {
+  if (value == kNoValue) return;
+  is_damaged_[value] = true;
+  if (!values_[value].key) return;
+  KeyHistory& history = keys_[*values_[value].key];
+  if (object_offset < sizeof(ObjectHeader) + history.tenant.size() + history.name.size())
+    history.header_damage_time = fences_.advance_time();
 }
 
 ValueId ValueChecker::get_pending_value(std::uint64_t offset) {
@@ -256,14 +272,11 @@ std::optional<RegisterOperation> ValueChecker::resolve_operation(const Operation
 void ValueChecker::check_linearizability() {
   for (KeyIndex key = 0; key < keys_.size(); ++key) {
     std::vector<RegisterOperation> effects;
-    std::vector<bool> is_damaged = is_damaged_;
     for (const Operation& operation : keys_[key].operations) {
-      // The slot of a destroyed header stays, so its key reads as corrupt whenever it is absent.
-      if (is_damaged[operation.effect.written.value_or(kNoValue)]) is_damaged[kNoValue] = true;
       if (const auto effect = resolve_operation(operation)) effects.push_back(*effect);
     }
     RACKPOOL_COUNT_CASE("linearizability.checked_key");
-    if (const auto violation = find_linearizability_violation(std::move(effects), is_damaged)) {
+    if (const auto violation = find_linearizability_violation(std::move(effects), is_damaged_)) {
       recorder_.report_violation("linearizability", "key ", key, ": ", *violation);
     }
   }

@@ -44,9 +44,9 @@ class ValueChecker final : public PoolObserver {
                                          std::optional<Version> expected);
   void finish_publish(const Call& call, const PendingWrite& write, const Result<Version>& result);
   void finish_erase(const Call& call, const PendingWrite& write, const Status& result);
-  // The write has failed, and says nothing about its key.
   // The erase of `write` may have taken effect, but only on a damaged value.
-  void finish_repair(const PendingWrite& write);
+  void finish_repair(const PendingWrite& write, bool has_succeeded);
+  // The write has failed, and says nothing about its key.
   void cancel_write(const PendingWrite& write);
   // Records a lookup that asked for `output.size()` bytes from `offset`.
   void record_read(const Call& call, KeyIndex key, const Result<ValueInfo>& result,
@@ -55,8 +55,9 @@ class ValueChecker final : public PoolObserver {
   void check_view_load(const Call& call, KeyIndex key, const ValueInfo& info, const Status& result,
                        std::size_t offset, Bytes output);
 
-  // From now on, reads of `value` may return `corrupt`.
-  void mark_damaged(ValueId value);
+  // From now on, reads of `value` may return `corrupt`. If `object_offset` is in its header or key,
+  // so may reads of its absent key, until a repair has erased the slot.
+  void mark_damaged(ValueId value, std::size_t object_offset);
   // Returns the value that the current task is publishing in the block at `offset`, or kNoValue.
   [[nodiscard]] ValueId get_pending_value(std::uint64_t offset);
   void handle_event(std::string_view name, const EventArguments& arguments);
@@ -84,6 +85,10 @@ class ValueChecker final : public PoolObserver {
     std::vector<Operation> operations;
     // Values whose publish has begun and whose version no client has seen.
     std::vector<ValueId> unversioned_values;
+    // When a header of one of its values was last damaged, unless a repair has followed.
+    std::optional<LogicalTime> header_damage_time;
+    // When the last repair of such a header returned.
+    LogicalTime repair_time = 0;
   };
   // The core numbers the writes of a call in order, and later gives each one a block.
   struct PendingValue {
@@ -101,7 +106,10 @@ class ValueChecker final : public PoolObserver {
   [[noreturn]] void report_wrong_bytes(KeyIndex key, const ValueInfo& info, std::size_t offset,
                                        Bytes output);
   void bind_version(ValueId value, const Version& version);
-  void finish_write(Operation& operation, const Error* error);
+  // Returns what the result `corrupt` proves about `key`, in a call that is returning now.
+  [[nodiscard]] Precondition::Kind get_corrupt_precondition(KeyIndex key,
+                                                            LogicalTime invoked) const;
+  void finish_write(KeyIndex key, Operation& operation, const Error* error);
   [[nodiscard]] std::optional<RegisterOperation> resolve_operation(
       const Operation& operation) const;
 

@@ -167,7 +167,8 @@ bool Client::repair_index() {
   for (KeyIndex key = 0; key < world_.values.get_key_count(); ++key)
     writes.push_back(world_.values.begin_write(call, key, kNoValue, std::nullopt));
   const Result<std::uint64_t> erased_count = detail::Access::erase_damaged_slots(*session_);
-  for (const ValueChecker::PendingWrite& write : writes) world_.values.finish_repair(write);
+  for (const ValueChecker::PendingWrite& write : writes)
+    world_.values.finish_repair(write, erased_count.has_value());
   return note_result(erased_count);
 }
 

@@ -54,6 +54,8 @@ TEST(Linearizability, AcceptsCorruptOnlyForADamagedValue) {
   const History history{make_write(1, 2, 1), {3, 4, {Kind::is_damaged}}};
   EXPECT_FALSE(find_linearizability_violation(history, {false, true}));
   EXPECT_TRUE(find_linearizability_violation(history, {false, false}));
+  EXPECT_FALSE(is_linearizable({{3, 4, {Kind::is_damaged}}}));
+  EXPECT_TRUE(is_linearizable({{3, 4, {Kind::is_damaged_or_absent}}}));
 }
 
 bool is_valid_order(const History& history, const std::vector<std::size_t>& order,
