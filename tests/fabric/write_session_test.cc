@@ -69,6 +69,14 @@ TEST_F(WriteSessionTest, NewStoppedAndRestoredPoolsExceedTokensThatAreAheadOfThe
   EXPECT_GT(take_token(), token);
 }
 
+TEST_F(WriteSessionTest, CopyOfAnUnusedPoolRepeatsNoToken) {
+  const fs::path copy_path = directory_.get_path() / "copy";
+  fs::copy_file(path_, copy_path);
+  const std::uint64_t token = take_token();
+  fs::rename(copy_path, path_);
+  EXPECT_GT(take_token(), token);
+}
+
 TEST_F(WriteSessionTest, InterruptedPreparerRunsAgainButACompletedOneDoesNot) {
   static int call_count;
   call_count = 0;

@@ -7,9 +7,10 @@ import subprocess
 
 import pytest
 
-from rack_driver import (EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY, is_running,
+from rack_driver import (EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY, Rack, is_running,
                          needs_root, wait_until)
-from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
+from test_disk_failures import (  # noqa: F401
+    VALUES, fill_file_system, lock_cached_pages, mount_thin_disk)
 
 UNIT_DIRECTORY = SOURCE_DIRECTORY / "packaging/systemd"
 UNIT = (UNIT_DIRECTORY / "rackpool.service").read_text()
@@ -99,6 +100,21 @@ def test_start_after_a_power_loss_serves_no_older_snapshot(make_rack):
     rack.run_command("down", "--keep-pool", reap_timeout=0)
     assert "is gone with its values" in rack.run_command("up", nodes=1, pool_size="16MiB").stderr
     assert rack.run_command("get", "key", check=False).returncode == EXIT_NOT_FOUND
+
+
+@needs_root
+def test_last_leave_saves_the_pool_or_fails(disk):
+    rack = Rack(disk.mount_point / "rack")
+    try:
+        rack.start_nodes(1, "64MiB").put_value("key", VALUES["key-0"])
+        fill_file_system(disk.mount_point / "filler")
+        rack.expect_error(EXIT_OTHER, "stays only in memory", "leave")
+        (disk.mount_point / "filler").unlink()
+        rack.inject_fault("restart", 0)
+        rack.run_command("leave")
+        assert (rack.directory / "nodes/pool.snapshot/pool").exists()
+    finally:
+        rack.run_command("down", reap_timeout=0)
 
 
 def test_single_machine_service_restarts_after_a_failure():

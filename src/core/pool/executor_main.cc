@@ -39,12 +39,6 @@ void reset_process_state() {
   sched_setaffinity(0, sizeof cores, &cores);
 }
 
-// The fabric does not depend on the settings of the layers above, and each join reports invalid
-// ones.
-Status prepare_file(const PoolFile& file) {
-  return Layout::parse(file.get_geometry()) ? raise_tokens_of_stopped_file(file) : Status{};
-}
-
 // The launcher reads only the first one.
 void send_start_response(const Status& status) {
   ExecutorStartResponse response;
@@ -64,8 +58,10 @@ int main(int argc, char** argv) {
   if (argc != 2) return 2;
   reset_process_state();
   const std::optional<SnapshotWriter> snapshot_writer = SnapshotWriter::open(argv[1]);
-  const Status status = catch_exceptions(
-      [&] { return run_file_executor(argv[1], prepare_file, [] { send_start_response({}); }); });
+  const Status status = catch_exceptions([&] {
+    return run_file_executor(argv[1], raise_tokens_of_stopped_file,
+                             [] { send_start_response({}); });
+  });
   send_start_response(status);
   // `rackpool down --keep-pool` repeats a save that has failed, and reports the error.
   if (status && snapshot_writer) std::ignore = snapshot_writer->save_snapshot();

@@ -60,10 +60,13 @@ Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
 }
 
 Status raise_tokens_of_stopped_file(const PoolFile& file) {
-  RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+  // The fabric does not depend on the settings of the layers above, and each join reports invalid
+  // ones.
+  const Result<Layout> layout = Layout::parse(file.get_geometry());
+  if (!layout) return {};
   RACKPOOL_TRY(ring::RedoLog::flush_to_file(file));
-  RACKPOOL_TRY(repair_port_words(file, layout));
-  return raise_fencing_tokens(file, layout);
+  RACKPOOL_TRY(repair_port_words(file, *layout));
+  return raise_fencing_tokens(file, *layout);
 }
 
 Status reset_epochs(const PoolFile& file, const Layout& layout) {

@@ -8,6 +8,7 @@
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"
 #include "tools/cli/settings_options.h"
+#include "tools/rack/kept_pool.h"
 #include "tools/rack/launcher.h"
 #include "tools/rack/pool_selection.h"
 #include "tools/rack/teardown.h"
@@ -134,8 +135,10 @@ class LeaveCommand : public Command {
     const daemon::RackLayout rack{options.rack_directory};
     RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
     RACKPOOL_TRY(rack::stop_node(rack, options.node_id));
-    // The executor may have failed to write the file, or have been killed during that.
+    // The executor may have failed to write the pool to a disk, or may still be doing that.
     RACKPOOL_TRY(end_interrupted_session(rack.directory / "pool"));
+    const Result<FileDescriptor> lock = rack::lock_rack(rack);
+    RACKPOOL_TRY(lock.and_then([&](const FileDescriptor&) { return rack::save_kept_pool(rack); }));
     return 0;
   }
 };

@@ -128,7 +128,8 @@ Status remove_kept_pool(const RackLayout& rack) {
   if (!lock) return {};
   for (const char* name : {kPartialSnapshotName, kSnapshotName})
     ::unlink((directory / name).c_str());
-  if (::rmdir(directory.c_str()) == 0) return {};
+  // A power failure must not bring the deleted values back.
+  if (::rmdir(directory.c_str()) == 0) return sync_file(rack.get_nodes_directory());
   return make_system_error(concatenate("cannot remove ", directory));
 }
 

@@ -47,10 +47,8 @@ Result<std::unique_ptr<WriteSession>> WriteSession::begin(const PoolFile& file,
   std::unique_ptr<WriteSession> session(new WriteSession(file, superblock));
   if (file.is_device()) return session;
   RACKPOOL_TRY(superblock.is_in_use() ? session->resume_generation() : session->begin_generation());
-  if (session->superblock_.state == PoolFileState::starting) {
-    const bool is_new_pool = session->superblock_.generation == 1;
-    RACKPOOL_TRY(session->complete_start(is_new_pool ? nullptr : prepare_file));
-  }
+  if (session->superblock_.state == PoolFileState::starting)
+    RACKPOOL_TRY(session->complete_start(prepare_file));
   return session;
 }
 
@@ -136,7 +134,7 @@ bool WriteSession::record_progress(std::byte* file_memory) {
 Status WriteSession::check_storage() {
   const std::scoped_lock lock(mutex_);
   if (has_ended_) return {};
-  const Status recreation = record_ ? record_->recreate_if_deleted() : Status{};
+  Status recreation = record_ ? record_->recreate_if_deleted() : Status{};
   // The first call may be immediate.
   if (get_system_runtime().get_time() - renewal_time_ >=
       std::clamp<Duration>(renewal_time_ - begin_time_, std::chrono::milliseconds(500),
