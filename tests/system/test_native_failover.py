@@ -112,12 +112,22 @@ def test_executor_is_replaced_without_a_standby_or_a_fence(make_rack, signal_num
     rack.run_command("check")
 
 
+def test_executor_ignores_termination_signals(make_rack):
+    rack = make_rack(1, "64MiB", None, transport="native")
+    pid = find_executor(rack)
+    for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        os.kill(pid, signal_number)
+    time.sleep(0.2)
+    rack.put_value("key", b"value")
+    assert find_executor(rack) == pid
+
+
 def test_crash_of_the_executor_ends_the_pool_process(start_standby):
     server, standby = start_standby(), start_standby()
     pid = server.get_status()["pool"]["pid"]
-    os.kill(find_executor(server), signal.SIGUSR1)
+    os.kill(find_executor(server), signal.SIGALRM)
     wait_until(lambda: is_serving(standby) and not is_running(pid))
-    assert f"the executor ended with signal {signal.SIGUSR1:d}" in server.read_log("pool-process")
+    assert f"the executor ended with signal {signal.SIGALRM:d}" in server.read_log("pool-process")
 
 
 def test_paused_pool_process_is_not_killed_without_a_standby(start_standby, pool_file):
@@ -356,6 +366,7 @@ def test_executor_that_cannot_exit_is_replaced(start_standby):
                    or server.read_log("pool-process").count("listening on mailboxes") == 2,
                    timeout_s=4)
         assert os.path.exists(f"/proc/{pid}/fd/0")
+        assert server.get_status()["pool"]["pid"] is not None
     finally:
         LIBC.ptrace(PTRACE_DETACH, pid, None, None)
 

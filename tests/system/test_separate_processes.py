@@ -73,7 +73,8 @@ def test_foreground_pool_process_reuses_the_pool_until_its_memory_is_gone(create
     machine.run_command("node", "--detach")
     machine.put_value("key", b"value")
     machine.run_command("fault", "kill", "--pool")
-    for expected in ((0, b"value"), (EXIT_NOT_FOUND, b"")):
+    for loses_snapshot, expected in ((False, (0, b"value")), (True, (0, b"value")),
+                                     (False, (EXIT_NOT_FOUND, b""))):
         pool_process = machine.spawn_command("pool", listen=address, pool_size="64MiB")
         assert pool_process.stdout.readline().decode() == f"listening on {address}\n"
         result = wait_until(
@@ -82,8 +83,10 @@ def test_foreground_pool_process_reuses_the_pool_until_its_memory_is_gone(create
         assert (result.returncode, result.stdout) == expected
         pool_process.terminate()
         pool_process.communicate()
-        # As after a reboot, only the link to the pool file remains.
+        # As after a reboot, only the link to the pool file and its snapshot remain.
         (machine.directory / "pool").resolve().unlink()
+        if loses_snapshot:
+            shutil.rmtree(machine.directory / "nodes/pool.snapshot")
 
 
 def test_node_waits_for_the_pool_and_joins_its_replacement(create_rack, tmp_path):

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/membarrier.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -39,45 +40,49 @@ bool has_pending_kill(pid_t process_id) {
   return false;
 }
 
-// Whether a description other than that of `file` holds kServerLock.
-bool is_server_lock_held(const FileDescriptor& file) {
-  struct flock lock{.l_type = F_WRLCK, .l_start = static_cast<off_t>(kServerLock), .l_len = 1};
-  return ::fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type != F_UNLCK;
+// Whether descriptor `number` of the thread in `task` is a regular file with a lock of its open
+// file description. No other may be duplicated: closing it would release this process's record
+// locks.
+bool has_description_lock(const fs::path& task, int number) {
+  std::error_code error;
+  if (!fs::is_regular_file(task / "fd" / std::to_string(number), error) &&
+      !fs::is_character_file(task / "fd" / std::to_string(number), error)) {
+    return false;
+  }
+  std::ifstream details(task / "fdinfo" / std::to_string(number));
+  for (std::string word; details >> word;) {
+    if (word == "OFDLCK" || word == "FLOCK") return true;
+  }
+  return false;
 }
 
-// Returns the description through which the unreaped child `child_id` holds kServerLock, or an
-// invalid descriptor.
-FileDescriptor duplicate_locked_file(const fs::path& pool_file, pid_t child_id) {
+// Frees the locks of an unreaped child that has received SIGKILL, but has a thread that is blocked
+// in the kernel. That thread never returns to user space, so it makes no further store. Returns
+// whether it found any.
+bool try_release_locks(pid_t child_id) {
   // PIDFD_THREAD, from Linux 6.9. A main thread that has exited has no descriptors.
   constexpr int kThreadFlag = O_EXCL;
+  // After the barrier, each thread that was running has entered the kernel and seen the signal.
+  if (::syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0) != 0) return false;
   const FileDescriptor child = open_process(child_id);
-  const FileDescriptor own_file(::open(pool_file.c_str(), O_RDWR | O_CLOEXEC));
   const fs::path tasks = concatenate("/proc/", child_id, "/task");
+  bool has_released = false;
   for (const int thread_id : list_numbers(tasks)) {
     const FileDescriptor thread(
         static_cast<int>(::syscall(SYS_pidfd_open, thread_id, kThreadFlag)));
     // Another process may have reused `thread_id` before `pidfd_open`.
     if (::tgkill(child_id, thread_id, 0) != 0) continue;
-    for (const int number : list_numbers(tasks / std::to_string(thread_id) / "fd")) {
-      FileDescriptor file(
+    const fs::path task = tasks / std::to_string(thread_id);
+    for (const int number : list_numbers(task / "fd")) {
+      if (!has_description_lock(task, number)) continue;
+      const FileDescriptor file(
           static_cast<int>(::syscall(SYS_pidfd_getfd, (thread ? thread : child).get(), number, 0)));
-      std::error_code error;
-      if (file && fs::equivalent("/proc/self/fd/" + std::to_string(file.get()), pool_file, error) &&
-          !is_server_lock_held(file) && is_server_lock_held(own_file)) {
-        return file;
-      }
+      struct flock whole_file{.l_type = F_UNLCK};
+      has_released |=
+          ::flock(file.get(), LOCK_UN) == 0 && ::fcntl(file.get(), F_OFD_SETLK, &whole_file) == 0;
     }
   }
-  return {};
-}
-
-// Frees the locks of a child that has received SIGKILL, but has a thread that is blocked in the
-// kernel. That thread never returns to user space, so it makes no further store.
-bool try_release_locks(const fs::path& pool_file, pid_t child_id) {
-  // After the barrier, each thread that was running has entered the kernel and seen the signal.
-  if (::syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0) != 0) return false;
-  struct flock whole_file{.l_type = F_UNLCK};
-  return ::fcntl(duplicate_locked_file(pool_file, child_id).get(), F_OFD_SETLK, &whole_file) == 0;
+  return has_released;
 }
 
 // Lets a standby on another host take over.
@@ -103,11 +108,11 @@ Result<pid_t> start_executor(const std::function<int(bool)>& run_executor, bool 
 
 class ExecutorWaiter {
  public:
-  ExecutorWaiter(fs::path pool_file, const sigset_t& stop_signals)
-      : pool_file_(std::move(pool_file)), signals_(stop_signals) {
+  explicit ExecutorWaiter(const sigset_t& stop_signals) : signals_(stop_signals) {
     sigaddset(&signals_, SIGCHLD);
     std::signal(SIGCHLD, SIG_DFL);
     sigset_t blocked_signals = signals_;
+    sigaddset(&blocked_signals, kStopSignal);
     sigaddset(&blocked_signals, kOrphanSignal);
     pthread_sigmask(SIG_BLOCK, &blocked_signals, nullptr);
   }
@@ -120,21 +125,20 @@ class ExecutorWaiter {
       for (pid_t ended_id = 0; (ended_id = ::waitpid(-1, &wait_status, WNOHANG)) > 0;) {
         if (ended_id == child_id) return wait_status;
       }
-      if (is_stopping_) ::kill(child_id, SIGTERM);
+      if (is_stopping_) ::kill(child_id, kStopSignal);
       if (const int number = sigtimedwait(&signals_, nullptr, &kPollInterval); number > 0) {
         is_stopping_ |= number != SIGCHLD;
         continue;
       }
       // A stopping executor may be in the system call that marks the file as clean.
       if (std::exchange(was_killed, has_pending_kill(child_id)) && !is_stopping_ &&
-          try_release_locks(pool_file_, child_id)) {
+          try_release_locks(child_id)) {
         return W_EXITCODE(0, SIGKILL);
       }
     }
   }
 
  private:
-  fs::path pool_file_;
   sigset_t signals_;
   bool is_stopping_ = false;
 };
@@ -143,7 +147,7 @@ class ExecutorWaiter {
 
 Result<int> supervise_executor(const std::filesystem::path& pool_file, const sigset_t& stop_signals,
                                const std::function<int(bool)>& run_executor) {
-  ExecutorWaiter waiter(pool_file, stop_signals);
+  ExecutorWaiter waiter(stop_signals);
   for (bool is_replacement = false;; is_replacement = true) {
     RACKPOOL_ASSIGN(child_id, start_executor(run_executor, is_replacement));
     const int wait_status = waiter.wait_for_end(child_id);

@@ -64,7 +64,7 @@ Result<int> serve_mailboxes(const std::filesystem::path& pool_file, const sigset
                            // A standby may have taken over from the predecessor.
                            return native::serve_pool(pool_file,
                                                      settings.is_standby || is_replacement,
-                                                     settings.fence_agent, stop_signals);
+                                                     settings.fence_agent);
                          }).map([] { return 0; }));
   });
 }

@@ -27,8 +27,9 @@ bool is_process_stopped(pid_t process_id) {
 
 class NativeService {
  public:
-  NativeService(hosts::HostPins pins, const sigset_t& stop_signals)
-      : pins_(std::move(pins)), signals_(stop_signals) {
+  explicit NativeService(hosts::HostPins pins) : pins_(std::move(pins)) {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, kStopSignal);
     sigaddset(&signals_, kOrphanSignal);
   }
 
@@ -140,7 +141,7 @@ class NativeService {
   NativeFabric& fabric_ = *pins_.get_fabric();
   const Duration poll_interval_ =
       std::min<Duration>(pins_.get_lease_duration() / 32, std::chrono::milliseconds(25));
-  sigset_t signals_;
+  sigset_t signals_{};
   TimePoint standby_expiry_time_;
   // A standby's. MailboxServer has its own.
   Worker host_monitor_{fabric_.get_runtime()};
@@ -149,7 +150,7 @@ class NativeService {
 }  // namespace
 
 Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
-                  const hosts::FenceAgent& agent, const sigset_t& stop_signals) {
+                  const hosts::FenceAgent& agent) {
   RACKPOOL_ASSIGN(pins, hosts::HostPins::open(pool_file));
   // A rack with a long lease expects long pauses of its hosts.
   const auto kill_timer = KillTimer::start(pins.get_lease_duration() / 8);
@@ -158,7 +159,7 @@ Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
   hosts::HostSupervisor supervisor(pool_file, agent, log_message);
   std::error_code error;
   const bool is_file = is_regular_file(pool_file, error);
-  Status status = NativeService(pins, stop_signals).run_service(is_standby, is_file);
+  Status status = NativeService(pins).run_service(is_standby, is_file);
   // After kServerLock is free, because a node that stops before then leaves this to this process.
   supervisor.record_departure(std::nullopt);
   return status;
