@@ -1,0 +1,584 @@
+# Journal
+
+`decisions/` has each design decision with the options, measurements and wrong guesses behind it. `bugs/` has each bug with its cause and fix.
+An entry describes the code of its time; the [manual](../docs/README.md) describes today's.
+
+## The fabric and the executor
+
+### Decisions
+
+- [One interface to the fabric](decisions/fabric-interface.md)
+- [Revocation and liveness on the mapped file](decisions/mapped-revocation.md)
+- [One executor for every back end](decisions/one-executor.md)
+- [The private cache](decisions/private-cache.md)
+- [Over TCP, successful reads called `malloc`](decisions/tcp-read-sections.md)
+- [The TCP link: connections and round trips](decisions/tcp-round-trips.md)
+- [A rack on separate machines](decisions/tcp-separate-machines.md)
+- [A thousand nodes on one executor](decisions/thousand-nodes-on-one-executor.md)
+- [A thousand nodes over TCP](decisions/thousand-nodes-over-tcp.md)
+- [Without protection keys, one stray store could damage the whole pool](decisions/writer-process.md)
+
+### Bugs
+
+- [A link that was busy at its fence was never released](bugs/busy-link-was-never-released.md)
+- [An application that called `chroot` was fenced for ever](bugs/chroot-fenced-an-application.md)
+- [Fenced sessions kept their mappings of the pool](bugs/fenced-sessions-keep-mappings.md)
+- [Fenced TCP sessions kept their sockets](bugs/fenced-tcp-sessions-kept-sockets.md)
+- [The first joins of a large rack contended for a few pages](bugs/first-joins-read-single-words.md)
+- [A child of `fork` acted on its parent's node](bugs/forked-children.md)
+- [Idle connections failed the health checks](bugs/idle-metrics-connections.md)
+- [A join failed in a `chroot` without libraries](bugs/join-in-a-chroot.md)
+- [A join spent its first lease on clearing the cache](bugs/join-spent-its-lease-on-the-cache.md)
+- [A join waited for a missing pool process once for each id](bugs/join-waited-for-each-application-id.md)
+- [A session kept the pool mapped after `leave`](bugs/leave-kept-the-pool-mapped.md)
+- [An injected link fault outlived `down`](bugs/link-fault-outlived-down.md)
+- [OpenSSL's global state broke TCP nodes after `fork` and during `exit`](bugs/openssl-across-fork-and-exit.md)
+- [A node reported a lost pool while it joined the new one](bugs/outdated-join-error.md)
+- [A pause just before a TCP request detached a healthy node](bugs/pause-before-a-tcp-request.md)
+- [The pool process aborted at its descriptor limit](bugs/pool-process-aborted-at-descriptor-limit.md)
+- [A replaced mapping exhausted the data limit](bugs/replaced-mapping-data-limit.md)
+- [A ring that a round visited twice lost the order of a batch](bugs/ring-visited-twice-in-a-round.md)
+- [A program's second SIGBUS killed it](bugs/sigbus-handler-flags.md)
+- [One batch or scan got its own node fenced on a slow link](bugs/slow-link-fenced-by-bucket-checks.md)
+- [A slow node's write never returned](bugs/slow-writer-starved.md)
+- [A TCP node was fenced at its descriptor limit](bugs/tcp-descriptor-limit.md)
+- [Periodic signals kept a put waiting for a dead writer process](bugs/writer-wait-under-periodic-signals.md)
+
+## Leases and fences
+
+### Decisions
+
+- [Allocation inside read sections](decisions/allocation-in-sections.md)
+- [When a reader invalidates](decisions/bounded-incoherence.md)
+- [Serving images without the pool](decisions/degraded-nodes.md)
+- [Boosting threads of every time-sharing policy](decisions/scheduling-policies.md)
+- [Bounding what a read section waits for](decisions/section-limits.md)
+- [Leases on a slow network](decisions/slow-networks.md)
+- [A stall of the whole rack ends no lease](decisions/stall-of-the-whole-rack.md)
+
+### Bugs
+
+- [One busy core stopped a renewal](bugs/busy-core-stopped-a-renewal.md)
+- [Deadlines that stay missed](bugs/fence-deadlines-left-open.md)
+- [A host got no grace period if the rest of a stall returned early](bugs/grace-period-after-a-short-stall.md)
+- [A slow node's key reservation got a healthy node fenced](bugs/key-reservation-fenced-healthy-node.md)
+- [A pause of a node counted as an outage of the registry](bugs/paused-node-failed-reads.md)
+- [Lease renewals saturated a machine with 1,000 nodes](bugs/renewals-saturated-a-large-rack.md)
+- [A wait for a dead node's key reservation fenced a healthy node](bugs/reservation-wait-fenced-an-outer-section.md)
+- [Nodes that each ran for less than `renew_deadline` fenced nobody](bugs/short-lived-nodes-fenced-nobody.md)
+- [A stall of all nodes counted against each lease](bugs/stall-counted-against-leases.md)
+- [A stalled recovery undid a saved atomic publish](bugs/stalled-recovery-undid-atomic-publish.md)
+
+## The index and the library
+
+### Decisions
+
+- [Atomic publish](decisions/atomic-publish.md)
+- [Writes to a hot key](decisions/hot-keys.md)
+- [Lookup and publish speed](decisions/lookup-and-publish-speed.md)
+
+### Bugs
+
+- [A commit waited for other containers' dirty data, and blocked all pulls](bugs/commit-waited-for-other-writers.md)
+- [A destroyed header made the absent keys of its bucket read as `corrupt`](bugs/destroyed-header-and-absent-keys.md)
+- [A discarded insert counted as damage](bugs/discarded-insert-counted-as-damage.md)
+- [An interrupted commit lost the writable layer](bugs/interrupted-commit.md)
+- [A key reservation delayed other tenants](bugs/key-reservation-delayed-other-tenants.md)
+- [A large batch never returned beside atomic publishes](bugs/large-batch-never-returned.md)
+- [Library calls threw or aborted](bugs/library-calls-threw-or-aborted.md)
+- [Lookups that share an output read as corrupt](bugs/shared-output-buffers.md)
+- [Writes after `find` starved a slow node](bugs/write-after-find-starved-a-slow-node.md)
+- [A write of a colliding key makes a damaged key absent](bugs/write-of-a-colliding-key.md)
+
+## Space, cleaning and quotas
+
+### Decisions
+
+- [Tenants that share segments escaped their quota, or paid for each other](decisions/byte-quota.md)
+- [Quotas are counted, and recounted after a failure](decisions/counted-quotas.md)
+- [Eviction](decisions/eviction.md)
+- [The heap: slabs, evacuation and waiting](decisions/heap.md)
+- [Tenant quotas without a counter](decisions/quotas.md)
+- [Sealed prefixes in the page tables](decisions/sealed-prefixes.md)
+- [The default segment size, and values of 1 MiB](decisions/segment-size.md)
+- [The segment heap against its targets](decisions/segment-targets.md)
+- [Append-only segments that nobody owns](decisions/segments.md)
+
+### Bugs
+
+- [Atomic publishes of several nodes each used the whole quota](bugs/atomic-publishes-shared-no-quota.md)
+- [A quota refusal in a batch made other tenants' writes fail](bugs/batch-quota-refusal-failed-other-tenants.md)
+- [The fence agent powered off a host that had stopped cleanly](bugs/clean-stop-after-a-killed-process.md)
+- [A stray store into the cleaner's buffer corrupted saved values](bugs/cleaner-buffer-stray-store.md)
+- [A stray store into the cleaner's lists destroyed saved values](bugs/cleaner-lists-stray-store.md)
+- [A stray store into the walker's buffers retired a segment with a linked value](bugs/cleaner-scratch-stray-store.md)
+- [A coarse quota sample admitted a publish beyond the quota](bugs/coarse-samples-decided-large-charges.md)
+- [A page source of nearly 2^64 bytes cached the reader's heap](bugs/largest-page-source.md)
+- [An application on a TCP pool crashed in exit](bugs/openssl-cleanup-at-exit.md)
+- [Other tenants' atomic publishes exhausted an empty tenant's quota](bugs/other-tenants-publishes-exhausted-quota.md)
+- [New pages kept an atomic publish from finding slots](bugs/pages-starved-atomic-publish.md)
+- [Pages were not allocated in advance](bugs/pages-were-not-allocated-in-advance.md)
+- [Quota samples in read sections got a healthy node fenced](bugs/quota-samples-fenced-node.md)
+- [A tenant that erased the first keys of a scan escaped both quotas](bugs/scan-order-eviction-bypassed-quotas.md)
+- [Puts inside a read section miss the byte quota](bugs/section-samples-miss-byte-quota.md)
+- [Many sessions exceeded the byte quota](bugs/sessions-exceeded-byte-quota.md)
+- [Publishes for several tenants exceeded a quota](bugs/several-tenants-exceeded-a-quota.md)
+- [Shared quota samples got a slow node fenced](bugs/shared-quota-sample-doubled-sections.md)
+- [Zero-copy mounts trusted the 25-bit generations of release 0.1.0](bugs/short-page-generations.md)
+- [One stalled put filled the pool](bugs/stalled-put-filled-the-pool.md)
+- [A thread that ended during `exit` crashed a TCP application](bugs/thread-ended-during-openssl-cleanup.md)
+- [Threads bypassed the quotas during another thread's sample](bugs/threads-bypassed-quotas.md)
+
+## Locks
+
+### Decisions
+
+- [Ending a lock command's processes](decisions/lock-command.md)
+- [A waiter's reservation of a lock](decisions/lock-reservations.md)
+- [Protecting images without lock words](decisions/protection-without-locks.md)
+- [One superblock and one generation record](decisions/superblock.md)
+
+### Bugs
+
+- [An application blocked the restart of a TCP rack](bugs/application-blocked-tcp-restart.md)
+- [A clean stop of the pool process fenced every node although a standby waited](bugs/clean-stop-blocked-the-standby.md)
+- [`rackpool lock` waited for the holder of another name](bugs/colliding-lock-waited-for-an-extension.md)
+- [A contended lock ignored its timeout](bugs/contended-lock-ignored-timeout.md)
+- [Descendants outlived a killed supervisor after a nested lock, or with `--no-trace`](bugs/descendants-outlived-lock-supervisor.md)
+- [A dead holder's extension delayed acquirers that it did not concern](bugs/expired-extension-delayed-acquirers.md)
+- [Fencing tokens of new and copied pools](bugs/fencing-tokens-of-new-and-copied-pools.md)
+- [An interrupted cleaning made the pool refuse every put](bugs/interrupted-cleaning-blocked-all-puts.md)
+- [Two commands ran under one lock when the pool was replaced](bugs/lock-across-replaced-pool.md)
+- [The pool after a truncated one granted an extended lock](bugs/lock-across-truncated-pool.md)
+- [A free lock read as held if another name had its fingerprint](bugs/lock-name-collision.md)
+- [A signal to the process group of `lock` reached its command up to three times](bugs/lock-repeated-group-signals.md)
+- [`rackpool lock` did not behave like its command](bugs/lock-unlike-its-command.md)
+- [Lost memory in the lock tables let a second command start](bugs/lost-lock-memory.md)
+- [An inherited priority did not reach the holder of a second lock](bugs/nested-lock-lost-inherited-priority.md)
+- [An optional TCP connection blocked calls for 12 s](bugs/optional-connection-blocked-calls.md)
+- [A paused native writer stopped every put in the rack](bugs/paused-cleaner-blocked-all-puts.md)
+- [The resize of a pool file cut a lock's extension short](bugs/resize-cut-lock-extension.md)
+- [Under `--no-trace`, a setuid command outlives its lock](bugs/setuid-command-outlived-its-lock.md)
+- [A signal to both processes of `lock` reached the command twice](bugs/signal-to-both-lock-processes.md)
+- [An application's signals shortened every lock extension](bugs/signals-shorten-extensions.md)
+- [A clock that was behind repeated fencing tokens](bugs/slow-clock-repeated-tokens.md)
+
+## Pool files and formats
+
+### Decisions
+
+- [Control words that survive a stray store](decisions/control-words.md)
+- [Lost index memory, and destroyed headers](decisions/lost-index-memory.md)
+- [Migrating to format 4 in place](decisions/pool-migration-in-place.md)
+- [Converting pools of format 2](decisions/pool-migration.md)
+- [Stale and torn pool files](decisions/pool-rollback.md)
+- [Keeping a pool in memory across a reboot and a logout](decisions/pool-snapshots.md)
+- [Lost index memory read as absent keys in an overcommitted file](decisions/sparse-index.md)
+
+### Bugs
+
+- [An application stayed on a deleted pool](bugs/application-stayed-on-deleted-pool.md)
+- [An application with a configured id outlived its pool file](bugs/application-with-node-id-outlived-pool-file.md)
+- [`fault cut` and `fence --pool-process` spoiled a stopped pool file](bugs/commands-spoiled-stopped-file.md)
+- [A copy of a served pool file without nodes was accepted](bugs/copy-of-an-idle-served-file.md)
+- [`down` deleted snapshots whose records it could not read](bugs/down-deleted-unreadable-snapshots.md)
+- [A failed start of the pool process left its file marked as in use](bugs/failed-pool-start-left-its-file-in-use.md)
+- [A failed first start left its pool file](bugs/failed-start-left-pool-file.md)
+- [A failed start made a cleanly stopped pool file torn](bugs/failed-start-tore-a-stopped-file.md)
+- [`down` marked a file as clean after its disk had failed writes](bugs/failed-write-back.md)
+- [An application that outlived `down` left the pool file marked as in use](bugs/fenced-application-left-file-in-use.md)
+- [A full disk emptied a node's settings](bugs/full-disk-emptied-node-settings.md)
+- [One put on a full tmpfs fenced idle nodes](bugs/full-tmpfs-fenced-idle-nodes.md)
+- [A put on a full tmpfs stops a TCP or native rack](bugs/full-tmpfs-stops-pool-process.md)
+- [/healthz answered 200 while no snapshot could be created](bugs/health-with-read-only-snapshots.md)
+- [An interrupted first start left an unusable pool file](bugs/interrupted-formatting-of-pool-file.md)
+- [A join on a full disk attached to private memory](bugs/join-on-full-disk.md)
+- [A loss of two adjacent pages reset fencing tokens to 1](bugs/lost-counter-replicas.md)
+- [A lost page of transaction descriptors tore an atomic publish in an export](bugs/lost-descriptor-page.md)
+- [A lost page of port words repeated incarnations and versions](bugs/lost-port-words.md)
+- [A loss of three adjacent pages reset fencing tokens to 1](bugs/lost-token-counter.md)
+- [A lowered port word blocked every join of an application](bugs/lowered-port-word.md)
+- [A missing pool file was replaced by an empty pool](bugs/missing-pool-file-was-recreated.md)
+- [`up` truncated a hard link to a kept pool](bugs/move-truncated-a-hard-linked-pool.md)
+- [A paused application used a pool file that was moved before `down`](bugs/moved-file-with-a-long-lease.md)
+- [The former host of a TCP pool kept the old address](bugs/moved-pool-kept-its-old-address.md)
+- [A kept pool that systemd deleted at logout was silently replaced](bugs/pool-deleted-at-logout.md)
+- [`pool.file` named the pool in memory](bugs/pool-file-setting-named-memory-pool.md)
+- [After a restore, a tenant got its quota a second time](bugs/quota-after-restore.md)
+- [The repair of a lost port word repeated incarnations](bugs/recovery-erased-attach-count.md)
+- [Removing the package left its units running](bugs/removed-package-left-units-running.md)
+- [Restore turned a damaged slot into an absent key](bugs/restore-and-flipped-slots.md)
+- [`restore` made `FILE.progress` forget all older copies](bugs/restore-forgot-older-copies.md)
+- [A restore by root disabled a user's durable witness](bugs/root-restore-disabled-the-witness.md)
+- [A shutdown with a running application left the pool file marked as in use](bugs/shutdown-with-an-application-left-file-in-use.md)
+- [An application without a main thread accepted a stale pool file](bugs/stale-file-without-a-main-thread.md)
+- [An orderly stop left the pool file marked as in use](bugs/stop-left-pool-file-in-use.md)
+- [`sudo down` left a user's pool file marked as in use](bugs/sudo-down-left-pool-file-in-use.md)
+- [A torn copy was served at the original path](bugs/torn-copy-at-the-original-path.md)
+
+## The native back end and its hosts
+
+### Decisions
+
+- [Formatting a shared device](decisions/device-formatting.md)
+- [Surviving any host of a native pool](decisions/host-fencing.md)
+- [A back end for memory without atomics or revocation](decisions/native-back-end.md)
+- [The native executor is a child of the pool process](decisions/native-executor-supervisor.md)
+
+### Bugs
+
+- [A pipe or a frozen host could read the pool that replaced a lost one](bugs/blank-device-with-a-frozen-host.md)
+- [A clone marked its frozen original as off](bugs/clone-of-a-frozen-host.md)
+- [`down` beside an application tore a native pool file](bugs/down-tore-native-pool-file.md)
+- [`fence --node` accepted a running host](bugs/fence-of-a-running-host.md)
+- [A host that crashed during its fence agent was powered off after its reboot](bugs/fence-target-of-an-earlier-boot.md)
+- [A handover to the standby hid a failed write-back, or left a pool file that was refused](bugs/handover-lost-the-pool-file-state.md)
+- [The fence agent got the plug of a host whose name differed only in case](bugs/host-names-in-another-case.md)
+- [A host's settings were ignored for a referral or with port 443](bugs/host-settings-were-not-found.md)
+- [A lost page of pins let a zero-copy mount read another tenant's values](bugs/lost-pin-page.md)
+- [A pin without a replica was never repaired](bugs/missing-pin-replica.md)
+- [A native join mapped the pool six times](bugs/native-join-maps-the-pool-six-times.md)
+- [The redo log undid the raised tokens of a native pool file](bugs/redo-log-undid-raised-tokens.md)
+- [A pool process that could not exit stopped the rack](bugs/unkillable-pool-process.md)
+- [The watchdog could not kill a container's first process](bugs/watchdog-could-not-kill-init.md)
+
+## Registries
+
+### Decisions
+
+- [Blobs that a redirect's target protects](decisions/redirect-credentials.md)
+- [The registry client](decisions/registry-client.md)
+
+### Bugs
+
+- [A cancelled load left an image on another tenant's credentials](bugs/cancelled-load-uses-other-credentials.md)
+- [A read got EIO while a ca_file was rewritten](bugs/empty-ca-file-gave-eio.md)
+- [A mirror that failed only HEAD changed a tag's image](bugs/failed-head-skipped-a-mirror.md)
+- [A failed mirror prevented the anonymous refetch of a public image](bugs/failed-mirror-hid-anonymous-access.md)
+- [A failed pull dropped the token of a running container](bugs/failed-pull-dropped-a-valid-token.md)
+- [`/healthz` gave 200 beside a mirror that denied every request](bugs/health-beside-a-denying-mirror.md)
+- [`/healthz` of a degraded node was wrong beside a stalled or empty mirror](bugs/health-beside-failing-mirrors.md)
+- [A degraded node was unhealthy although its mirror worked](bugs/health-with-a-working-mirror.md)
+- [A brief failure of a credential helper gave EIO](bugs/helper-failure-gave-eio.md)
+- [Three kinds of response that containerd accepts failed a pull](bugs/http-responses-were-refused.md)
+- [A hung credential helper delayed each refetch by 60 s](bugs/hung-helper-delayed-refetches.md)
+- [A hung mirror delayed a refetch with valid credentials](bugs/hung-mirror-delayed-valid-credentials.md)
+- [Restrictions on registries were silently ignored](bugs/ignored-registry-restrictions.md)
+- [A credential helper failed if SIGCHLD was ignored](bugs/ignored-sigchld-failed-helpers.md)
+- [An image or a registry could direct requests at internal hosts](bugs/images-directed-requests-at-internal-hosts.md)
+- [One closed connection at a mirror cost all attempts at a silent registry](bugs/interrupted-mirror-waited-for-silent-registry.md)
+- [A pull that ended late restored revoked credentials and an old version](bugs/late-pull-restored-old-credentials.md)
+- [A mirror's certificate error counted as a missing image](bugs/mirror-certificate-error-was-a-missing-image.md)
+- [A tenant that a mirror denied got the layer that the mirror had supplied](bugs/mirror-denial-gave-a-pooled-layer.md)
+- [One failed request to a mirror gave a container EIO](bugs/mirror-outage-was-reported-as-a-denial.md)
+- [A mirror that stalled after its first bytes had no fallback](bugs/mirror-stalled-after-its-first-bytes.md)
+- [A mirror's status 400 turned the registry's 404 and 403 into an outage](bugs/mirror-status-400-hid-the-registrys-answer.md)
+- [One refusal by a mirror's storage gave a container EIO](bugs/mirror-storage-refusal-gave-eio.md)
+- [A port with leading zeros bypassed a host's mirrors](bugs/padded-port-bypassed-mirrors.md)
+- [A remote mirror got a password over plain HTTP](bugs/plain-http-mirror.md)
+- [A registry on port 443 was unreachable if plain HTTP was allowed](bugs/port-443-was-not-tried.md)
+- [Behind a proxy, another service's 401 ended a plain registry's retries](bugs/proxy-503-beside-a-denial.md)
+- [Behind a proxy, one 503 of a plain registry failed the pull without a retry](bugs/proxy-503-switched-to-another-service.md)
+- [Behind a proxy, a registry on port 443 was unreachable if plain HTTP was allowed](bugs/proxy-hid-port-443.md)
+- [The proxy's password reached tenants and the log](bugs/proxy-password-in-errors.md)
+- [A proxy's address was taken for the registry's](bugs/proxy-was-taken-for-the-registry.md)
+- [A redirect to an explicit default port lost it in the Host header](bugs/redirect-dropped-a-default-port.md)
+- [Refetches used another tenant's credentials](bugs/refetch-with-other-tenants-credentials.md)
+- [A removed mirror's private layer counted as the registry's](bugs/removed-mirror-gave-a-pooled-layer.md)
+- [A node kept presenting a replaced client certificate](bugs/replaced-client-certificate-was-ignored.md)
+- [A restart deleted the record of `Build/app`](bugs/restart-lost-single-label-registry.md)
+- [A mount was never restored after its password had been replaced](bugs/restore-ignored-current-credentials.md)
+- [Retries used one dead idle connection after another](bugs/retries-used-dead-connections.md)
+- [A revoked pull secret blocked the refetch of the public sandbox image](bugs/revoked-secret-blocked-public-image.md)
+- [A revoked tenant kept pulling with a cached token](bugs/revoked-tenant-kept-pulling.md)
+- [With a mirror, a running image lost its origin page](bugs/running-image-lost-its-origin-with-a-mirror.md)
+- [Reads got EIO from a registry that never failed](bugs/slow-registry-failed-reads.md)
+- [A slow registry stalled another tenant's read of a large span](bugs/slow-registry-stalled-another-tenants-large-span.md)
+- [Queued reads got EIO beside a stalled mirror](bugs/stalled-mirror-failed-queued-reads.md)
+- [Beside a keeper, a starting node waited for a stalled registry](bugs/start-beside-a-keeper-waited-for-a-registry.md)
+- [After a power loss, a node served nothing while it waited for a registry](bugs/start-waited-for-a-registry.md)
+- [A `HOST:443` table did not apply to a redirect target](bugs/table-with-default-port-was-ignored.md)
+- [A new package replaced the helper of a running node](bugs/upgrade-replaced-the-mount-helper.md)
+- [A stale or wrong address redirected a rack](bugs/wrong-address-redirected-rack.md)
+- [A mirror's wrong bytes failed pulls and reads although the registry was right](bugs/wrong-mirror-bytes-had-no-fallback.md)
+
+## Images
+
+### Decisions
+
+- [Cleaning that any failure leaves finishable or abortable](decisions/abortable-cleaning.md)
+- [Tables are read with `pread`, and each block is verified](decisions/checked-table-reads.md)
+- [Many pulls at once](decisions/concurrent-pulls.md)
+- [A node's records are in SQLite, and one lease table keeps its images](decisions/image-leases.md)
+- [The layout of images in the pool](decisions/image-tables.md)
+- [The last check before a mount is handed out](decisions/manifest-check.md)
+- [Inflating one gzip stream on several cores](decisions/parallel-inflate.md)
+- [Bounds on a node's refetches](decisions/refetch-bounds.md)
+- [Refetching under failures](decisions/refetching.md)
+- [Waiting for another node's load](decisions/slow-loaders.md)
+- [Limits on waiting reads and on layer loads](decisions/waiting-reads-and-load-limits.md)
+
+### Bugs
+
+- [While an fsync blocked, a node evicted the images of running containers first](bugs/blocked-fsync-evicted-running-images.md)
+- [Nodes on busy cores took each other's loads over](bugs/busy-cores-caused-takeovers.md)
+- [A pull that began first and resolved its tag last lost its newer version](bugs/delayed-pull-lost-new-version.md)
+- [Descriptors, and the tables of 0.1.0](bugs/descriptors-and-outdated-tables.md)
+- [An intact image file of a block device was reported as damaged](bugs/device-image-was-reported-as-damaged.md)
+- [A layer in another format was reported as corrupt, or read as empty](bugs/foreign-layer-formats.md)
+- [An image whose `/dev` is a symbolic link changed a host directory](bugs/image-with-a-link-at-dev.md)
+- [Eight pulls of large configurations took gigabytes](bugs/large-configurations-in-parallel.md)
+- [Pulls of large manifests or configurations waited for other tenants](bugs/large-documents-waited-across-tenants.md)
+- [`remove` refused the name that `images` listed for `Build/app`](bugs/listed-name-was-another-image.md)
+- [A load evicted its own pooled base layer](bugs/load-evicted-its-own-base-layer.md)
+- [One lost write of an image record broke containers at the node's next restart](bugs/lost-record-write-broke-a-restart.md)
+- [After a failed write-back of a table, an image's files read as zeros](bugs/lost-table-write-served-zeros.md)
+- [A lost page of a thread table let a revoked node store](bugs/lost-thread-table.md)
+- [Before Linux 6.10, the manifest check accepted any EROFS mount](bugs/manifest-check-on-loop-devices.md)
+- [A 6 KB image took 3.4 GiB of a node's memory](bugs/merge-memory-without-a-budget.md)
+- [Four pulls of a 19 KB image blocked every tenant's first pulls](bugs/merges-blocked-other-tenants.md)
+- [Lists of images that the pool cannot hold](bugs/missing-image-lists.md)
+- [Paced lookups delayed the takeover of a load](bugs/paced-lookups-delayed-takeovers.md)
+- [A 3 KB image stored 826 MB of tables](bugs/page-records-of-sparse-files.md)
+- [The protector copied a deleted table back to the disk](bugs/protector-restored-deleted-tables.md)
+- [`RackPoolPullsFailing` fired below its threshold](bugs/pull-alert-fired-below-its-threshold.md)
+- [A refetch failed if the node could not store the layer's table](bugs/refetch-needed-table-space.md)
+- [An evicted layer was refetched once for each repository](bugs/refetch-repeated-for-each-repository.md)
+- [A restart removed the layers of a start in a user namespace](bugs/restart-removed-id-mapped-layers.md)
+- [A read waited for ever for a span that a full pool could not pass on](bugs/served-span-with-a-full-index.md)
+- [A registry's stall of 2 s failed a read during a long refetch](bugs/short-stall-failed-a-long-refetch.md)
+- [A slow restore deleted the image of a running container](bugs/slow-restore-deleted-a-running-image.md)
+- [Slow ticks ranked a running container's image below a finished job's](bugs/slow-ticks-evicted-a-running-image.md)
+- [A layer of small gzip members had no checkpoints](bugs/small-gzip-members-had-no-checkpoints.md)
+- [A full index and a nearly full disk made a node fetch a span for most pages](bugs/span-refetched-for-each-displaced-page.md)
+- [A start on an overloaded link had no timeout](bugs/starts-have-no-timeout.md)
+- [Every start counted against a registry's pull quota](bugs/starts-used-the-pull-quota.md)
+- [Over TCP, a loader that was being stopped kept its load for over 2 s](bugs/stopped-tcp-loader-kept-its-load.md)
+- [The unread pages of a mount evicted a running image](bugs/unread-pages-evicted-a-running-image.md)
+- [After a registry outage, a node that waited for another's refetch failed its read](bugs/waiting-node-failed-a-read-after-an-outage.md)
+- [A node that waited for another's rebuild of a layer table failed its read](bugs/waiting-node-failed-a-read-during-a-table-rebuild.md)
+- [A waiting read ignored tenants that mounted its layer later](bugs/waiting-read-ignored-new-tenants.md)
+- [One tenant's waiting threads blocked every tenant's uncached reads](bugs/waiting-threads-blocked-other-tenants.md)
+- [A stray store could cut another node's link](bugs/writable-switch-state.md)
+
+## Mounts and containers
+
+### Decisions
+
+- [Container start and file walks through FUSE](decisions/fuse-latency.md)
+- [Keeping a FUSE mount alive when its daemon is killed](decisions/fuse-restart.md)
+- [Inode numbers that survive a double](decisions/inode-numbers.md)
+- [One EROFS mount for each layer](decisions/layer-mounts.md)
+- [Layers in a mount namespace of their own](decisions/mount-namespaces.md)
+- [Looking paths up in the container's own overlay](decisions/overlay-lookups.md)
+- [Page size and read-ahead](decisions/page-size-and-read-ahead.md)
+- [The fixed latency of a start](decisions/start-latency.md)
+- [The processor time of a first start](decisions/start-processor-time.md)
+- [Replaying what a start reads](decisions/start-traces.md)
+- [The warm start](decisions/warm-start.md)
+- [Containers that map the pool](decisions/zero-copy-containers.md)
+- [Zero-copy starts that read only what the container reads](decisions/zero-copy-starts.md)
+
+### Bugs
+
+- [An atomic publish was refused although the pool had space](bugs/atomic-publish-refused-after-damage.md)
+- [Two differences from containerd's overlayfs that remain](bugs/calls-and-runtimes-that-still-differ.md)
+- [`down` missed a container that had called chroot](bugs/chrooted-container.md)
+- [Hard-linked files of two layers could still have one inode number](bugs/colliding-inode-ranges.md)
+- [`down` missed a container that had called pivot_root](bugs/container-after-pivot-root.md)
+- [A container outlived both processes of `run`](bugs/container-outlived-both-run-processes.md)
+- [A container refetched with the credentials of a later pull](bugs/container-took-a-later-pulls-tenant.md)
+- [A zero-copy container survived the loss of its pool after a `chmod`](bugs/copied-up-mapping-of-a-lost-pool.md)
+- [`df` hung after `leave` of a dead node, and after a failed start](bugs/df-hung-after-failed-start.md)
+- [`df` hung after `leave`](bugs/df-hung-after-leave.md)
+- [`down` left zero-copy layers pinned and unmonitored](bugs/down-and-zero-copy-layers.md)
+- [`down` failed beside a paused keeper](bugs/down-failed-beside-paused-keeper.md)
+- [`down` failed for a root that cannot change its group](bugs/down-needed-cap-setgid.md)
+- [`down` waited for a stopped `run`](bugs/down-waited-for-a-stopped-run.md)
+- [A failed rename exposed an empty mount point as a layer](bugs/empty-layer-after-a-failed-rename.md)
+- [An overlay took an empty mount point for a layer](bugs/empty-mount-point-as-a-layer.md)
+- [`fault heal --node` refused a cut application](bugs/heal-refused-a-cut-application.md)
+- [An invalid primary gid ran a container in group 0](bugs/invalid-primary-gid.md)
+- [`down --keep-pool` lost the paths of `mount`](bugs/keep-pool-lost-mount-paths.md)
+- [A pod kept a dead image volume](bugs/lost-image-volume.md)
+- [A file with lost writes was accepted after a remount](bugs/lost-writes-accepted-after-a-remount.md)
+- [A `mount` path was refetched with another tenant's credentials](bugs/mount-path-used-another-tenant.md)
+- [`mount` paths stayed absent after a restart on a full disk](bugs/mount-paths-absent-after-a-full-disk.md)
+- [One tenant's images could use the whole table budget or all of `fs.mount-max`](bugs/one-tenant-took-all-tables-and-mounts.md)
+- [New mounts kept an earlier release's wrong capabilities](bugs/outdated-tree-after-upgrade.md)
+- [A block device's backup was refused from a pipe](bugs/piped-device-backup-was-refused.md)
+- [A power loss deleted the path of `rackpool mount`](bugs/power-loss-lost-a-mount-path.md)
+- [`prefetch` succeeded with nothing resident](bugs/prefetch-skipped-spilled-pages.md)
+- [A refused join marked a stopped pool file as in use](bugs/refused-join-marked-a-stopped-file.md)
+- [A refused node id stayed the machine's default](bugs/refused-node-id-stayed-default.md)
+- [A refused start deleted a kept pool](bugs/refused-start-deleted-kept-pool.md)
+- [`remove` broke a container that had the image's mount as a volume](bugs/removed-image-as-volume.md)
+- [Removing the package left the mount keeper](bugs/removed-package-left-the-keeper.md)
+- [A file in a volume got the bytes of another layer's file](bugs/repeated-inode-numbers.md)
+- [A node that restarted through a link forgot its overlays](bugs/restart-through-a-link-forgot-overlays.md)
+- [Restore served the value of a refused put](bugs/restore-and-refused-puts.md)
+- [`rackpool run` exited with 0 after losing output](bugs/run-loses-output.md)
+- [`run` lost a signal that arrived while runc ran](bugs/run-lost-early-signal.md)
+- [A signal during a slow `execve` made `run` exit with 2](bugs/run-signal-during-execve.md)
+- [`rackpool run` mishandled signals, terminals and `NOTIFY_SOCKET`](bugs/run-signals-and-terminals.md)
+- [A paused `run` started its container without a layer](bugs/run-without-a-layer.md)
+- [A short registry outage at a node's start destroyed a container's files](bugs/short-outage-dropped-a-kept-tree.md)
+- [A starting container kept a lost mount](bugs/starting-container-kept-a-lost-mount.md)
+- [`run -t` added carriage returns to early output](bugs/terminal-carriage-returns.md)
+- [`run --tty` lost output after the container had reopened its terminal](bugs/terminal-output-after-reopen.md)
+- [The caller's umask restricted a container's mount points](bugs/umask-restricted-mount-points.md)
+- [A layer that was unpacked across a lost mount had wrong owners and modes](bugs/unpack-across-lost-mount.md)
+- [`remove` broke a volume at its own position in a parent volume](bugs/volume-at-its-position-in-a-parent-volume.md)
+- [`remove` broke a volume that had the same path as on the host](bugs/volume-at-the-hosts-path.md)
+- [A later volume hid the volumes under it](bugs/volume-hidden-by-later-parent.md)
+- [An image's `VOLUME` had the wrong owner in a user namespace](bugs/volume-in-a-user-namespace.md)
+- [`remove` broke a volume inside another volume](bugs/volume-inside-another-volume.md)
+- [`remove` broke a volume whose path ended as the host's does](bugs/volume-under-a-prefix.md)
+- [A new pool deleted the witness of a pool whose disk was unmounted](bugs/witness-deleted-while-unmounted.md)
+- [One failed write-back made every `rackpool run` fail](bugs/write-back-error-blocked-run.md)
+- [A registry's wrong blob at a restart deleted a mount's record](bugs/wrong-blob-deleted-a-mount.md)
+- [DAX mounts that showed reused memory](bugs/zero-copy-leaks.md)
+
+## containerd and Kubernetes
+
+### Decisions
+
+- [Access to an image is checked at the mount](decisions/access-check-at-the-mount.md)
+- [containerd's settings for registries](decisions/containerd-registry-settings.md)
+- [The containerd snapshotter](decisions/containerd-snapshotter.md)
+- [Operating under Kubernetes](decisions/kubernetes.md)
+
+### Bugs
+
+- [A checkpoint image gave a container another tenant's layers](bugs/checkpoint-bypassed-the-proxy.md)
+- [A committed layer had empty files after a power loss](bugs/commit-before-power-loss.md)
+- [A running container lost its image after a commit of its snapshot](bugs/commit-under-running-container.md)
+- [A damaged snapshot record cost its image's record](bugs/damaged-snapshot-record-lost-its-image.md)
+- [One damaged snapshot record stopped the whole snapshotter](bugs/damaged-snapshot-record-stopped-all.md)
+- [`kubectl debug` ran another tenant's image](bugs/debug-container-ran-another-tenants-image.md)
+- [A pod read with the revoked secret of a pod of the namespace `default`](bugs/default-namespace-kept-snapshots.md)
+- [The snapshotter left a connection silent while gRPC waited for a descriptor](bugs/grpc-left-connections-silent.md)
+- [A single node did not start under a low thread limit](bugs/grpc-under-thread-limit.md)
+- [An image without layers kept other tenants' removed pull secrets](bugs/image-without-layers-kept-pull-secrets.md)
+- [One large image configuration kept all removed images' pull secrets](bugs/large-configuration-kept-pull-secrets.md)
+- [No pod started after the sandbox image's record was damaged](bugs/lost-sandbox-image-record.md)
+- [`containerd-config --merge` printed settings that could not work](bugs/merge-with-conflicting-settings.md)
+- [A new node missed containerd's handshake](bugs/missed-containerd-handshake.md)
+- [A moving tag gave another tenant's pod its new image](bugs/moved-tag-gave-other-image.md)
+- [Every pull of a moved tag failed if its old image had no record named by its id](bugs/moved-tag-without-id-record.md)
+- [A removed image kept its record and its tables](bugs/override-kept-removed-image.md)
+- [A pod of the namespace `default` replaced the node's credentials](bugs/pod-replaced-the-nodes-credentials.md)
+- [A pod's pull secret hid the credentials of a mirror](bugs/pod-secret-hid-mirror-credentials.md)
+- [Pods ran as root in spite of the image's `USER`](bugs/pods-ran-as-root.md)
+- [A pod that started right after its pull used another tenant's credentials](bugs/prompt-pod-used-another-tenants-credentials.md)
+- [A removed image's pull secret stayed with a shared base layer](bugs/pull-secret-of-a-shared-base-layer.md)
+- [A removed image's pull secret stayed while another image extended it](bugs/pull-secret-of-an-extended-image.md)
+- [The manifest that containerd selected could be a checkpoint](bugs/second-manifest-could-be-a-checkpoint.md)
+- [A pod used another tenant's credentials if containerd selected another manifest](bugs/second-manifest-lost-its-tenant.md)
+- [A slow pull blocked every pod's start](bugs/slow-pull-blocked-pod-starts.md)
+- [A healthy node kept its taint after a lost reply](bugs/taint-after-a-lost-reply.md)
+- [The taint service's user could change more than its taint](bugs/taint-user-permissions.md)
+
+## Backups
+
+### Decisions
+
+- [Listing, erasing and backing up keys](decisions/backups.md)
+- [A consistent export](decisions/consistent-export.md)
+- [The backup of a nearly full pool did not import whole](decisions/import-packing.md)
+
+### Bugs
+
+- [A backup kept the keys that were published atomically and erased during the export](bugs/backup-kept-erased-keys.md)
+- [An export on a block device could not be imported](bugs/block-device-import.md)
+- [An early error of `export` damaged the earlier backup](bugs/early-export-error-damaged-a-backup.md)
+- [An export to /dev/stdout replaced the file behind it](bugs/export-replaced-a-named-descriptor.md)
+- [An export replaced a pool file](bugs/export-replaced-a-pool-file.md)
+- [An export replaced the progress witness of a pool file](bugs/export-replaced-a-progress-witness.md)
+- [An export's summary line damaged the export](bugs/export-summary-damaged-the-export.md)
+- [An export replaced a symbolic link whose target did not exist](bugs/export-through-links.md)
+- [An export to a descriptor damaged the earlier backup](bugs/export-to-a-descriptor-damaged-a-backup.md)
+- [An export to a failing device exited with 0](bugs/export-write-errors.md)
+- [A failed export destroyed the backup on a block device](bugs/failed-export-destroyed-device-backup.md)
+- [A backup of a tenant at its quota did not import](bugs/import-at-quota.md)
+- [An import skipped the second of two padded exports](bugs/import-skipped-a-padded-export.md)
+- [An import skipped a second export after unaligned padding](bugs/import-skipped-an-unaligned-export.md)
+- [A slow export beside large atomic publishes was always cancelled](bugs/slow-export-was-cancelled.md)
+- [The backup of a small full pool does not import whole](bugs/small-full-pool-does-not-import.md)
+
+## Commands, services and packaging
+
+### Decisions
+
+- [The command and its control socket](decisions/command-line.md)
+- [Exhausted resources](decisions/exhausted-resources.md)
+- [Finding, stopping and cleaning up a rack's processes](decisions/process-tracking.md)
+- [On a congested link, a node runs two starts at a time](decisions/start-queue.md)
+- [The systemd units](decisions/systemd-units.md)
+- [Requests that wait](decisions/waiting-requests.md)
+- [When a read of an image fails](decisions/when-a-read-fails.md)
+
+### Bugs
+
+- [A new application inherited the delay of a dead one](bugs/application-inherited-a-delay.md)
+- [A change count or a serial number recurred](bugs/change-counts-recurred.md)
+- [A closed standard stream became the pool file](bugs/closed-standard-streams.md)
+- [`leave` and `fault restart` bypassed the systemd units](bugs/commands-bypassed-the-units.md)
+- [Commands exited with 0 for work that they had not done](bugs/commands-reported-unfinished-work.md)
+- [`down` failed on a full btrfs](bugs/down-on-a-full-btrfs.md)
+- [An empty option took the next argument](bugs/empty-option-took-the-next-argument.md)
+- [A failed first start deleted saved values](bugs/failed-first-start-deleted-values.md)
+- [A unit's former node id stayed the default](bugs/former-node-id-stayed-default.md)
+- [The cut of an application could not be healed](bugs/healing-applications.md)
+- [`run` turned a read error of its standard input into the end of the input](bugs/input-error-as-end-of-input.md)
+- [`list | head` left a stopped rack's file marked as in use](bugs/interrupted-commands.md)
+- [An interrupted first start on NFS left an unusable pool file](bugs/interrupted-creation-without-o-tmpfile.md)
+- [`leave` of a former node id stopped the live node](bugs/leave-of-former-id-stopped-live-node.md)
+- [A locale with digit grouping let a fenced node overwrite a saved value](bugs/locale-in-paths.md)
+- [A native pool file replayed a pending put after a power loss](bugs/pending-request-after-a-power-loss.md)
+- [`down` and `remove` missed processes that list no mount](bugs/processes-without-a-listed-root.md)
+- [SIGHUP killed the pool process before it marked its file](bugs/sighup-killed-the-pool-process.md)
+- [`rackpool.service` restarted no dead process](bugs/single-machine-unit-restarted-nothing.md)
+- [A slow start lost its layers after a node's restart](bugs/slow-start-across-a-restart.md)
+- [Any command converted the pool of a running 6974bd1 rack](bugs/status-converted-a-running-rack.md)
+- [`sudo down` hid the failed writes of a user's pool file](bugs/sudo-down-hid-write-errors.md)
+- [`sudo down` skipped a pool file in a supplementary group's directory](bugs/sudo-down-lacked-supplementary-groups.md)
+- [`sudo down --keep-pool` left a user's pool in `/dev/shm`](bugs/sudo-down-left-a-pool-in-memory.md)
+- [--tenant took the next option as its value](bugs/tenant-option-consumed-the-next-option.md)
+
+## Tests, benchmarks and the build
+
+### Decisions
+
+- [An independent check of append-only segments](decisions/checking-segments.md)
+- [Making CI fit in 20 minutes](decisions/ci-time.md)
+- [containerd as the oracle for images](decisions/containerd-as-oracle.md)
+- [Tests of deadlines ran on an overloaded machine](decisions/deadline-tests.md)
+- [Stale lines that a checksum hid](decisions/hidden-stale-lines.md)
+- [Seeds and 1,000-node runs before 0.2.0](decisions/large-rack-campaigns.md)
+- [Comparing generated images with containerd's overlayfs](decisions/overlayfs-oracle.md)
+- [Recovery, and the Spin models](decisions/recovery-and-models.md)
+- [The check before the release](decisions/release-check.md)
+- [The replay runner](decisions/replay.md)
+- [The deterministic simulator](decisions/simulator.md)
+- [Reading the code against its specifications](decisions/specification-review.md)
+- [The start benchmark](decisions/start-benchmark.md)
+- [Judging a fence against steal time](decisions/steal-time-and-false-fences.md)
+- [Stored seeds did not keep their schedules, or detect their defects](decisions/stored-seeds.md)
+- [Checking histories of real processes](decisions/torture-checker.md)
+- [Slices hid violations from the register checker](decisions/torture-slices.md)
+
+### Bugs
+
+- [An aborted replay reported `leaked_bytes: 0`](bugs/aborted-replay-reported-no-leak.md)
+- [The contention tests exhausted the machine's memory](bugs/contention-tests-exhausted-memory.md)
+- [Five tests failed intermittently through their own faults](bugs/intermittent-test-failures.md)
+- [The headers and the manual contradicted each other](bugs/manual-contradictions.md)
+- [A short torture run could end without one of its faults](bugs/missing-torture-faults.md)
+- [Replaced tests checked less than their predecessors](bugs/replaced-tests-that-checked-less.md)
+- [The system tests left a containerd shim behind](bugs/system-tests-left-a-shim.md)
+- [A test lost its registry's port](bugs/test-ports.md)
+- [One wild store excused all later damage in a torture run](bugs/torture-damage.md)
+- [Torture failed at 1,000 `file` nodes, and two fixes were undone](bugs/torture-failures-on-a-slow-machine.md)
+- [What the independent check found](bugs/torture-findings.md)
+- [A raised timeout, and a timer without a test](bugs/weak-tests.md)
