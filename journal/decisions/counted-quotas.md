@@ -37,6 +37,8 @@ An insert first took 3,361, because a lone session exceeded its stripe's share o
 
 - The pause before a repeated recount was first 100 times the duration of the last. One preemption inside a step then postponed it by
   many seconds, and 19 of 4,800 simulator seeds ended with inexact counts. The pause now depends on the size of the index alone.
+- A restore or a migration first left the counts to the recount, so a tenant at its quota could save a second one meanwhile. Both read every
+  header anyway, and now write the table.
 - A negative count looked like evidence of drift. It is normal: the node that erases a value can flush before the one that wrote it.
 
 ## Tests

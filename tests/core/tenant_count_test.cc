@@ -127,14 +127,14 @@ TEST_F(TenantCountTest, DamagedCountsRefuseNoWrite) {
   expect_key_count("tenant", 200);
 }
 
-TEST_F(TenantCountTest, ARestoredPoolIsRecounted) {
+TEST_F(TenantCountTest, ARestoredPoolEnforcesItsQuotasAtOnce) {
   ASSERT_EQ(insert_on_new_node("tenant", 1000), kMaxKeyCount);
   member_.reset();
   observer_.clear();
   ASSERT_TRUE(wait_until([this] { return restore_pool(directory_ / "pool").has_value(); }));
+  EXPECT_EQ(insert_on_new_node("tenant", 1, kMaxKeyCount), 0);
   join_observer();
   expect_key_count("tenant", kMaxKeyCount);
-  EXPECT_EQ(insert_on_new_node("tenant", 1, kMaxKeyCount), 0);
 }
 
 TEST_F(TenantCountTest, FarMoreTenantsThanEntriesAreAdmittedAndALargeOneIsLimited) {

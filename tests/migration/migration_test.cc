@@ -8,6 +8,7 @@
 #include "core/pool/migration/migration.h"
 #include "core/pool/migration/released_contents.h"
 #include "core/pool/migration/released_users.h"
+#include "core/quota/tenant_table.h"
 #include "migration/released_fixture.h"
 
 namespace rackpool::migration {
@@ -24,6 +25,26 @@ TEST_P(MigrationTest, ConcurrentCallersMigrateOnce) {
   for (auto& result : results) EXPECT_THAT(result.get(), IsOk());
   EXPECT_EQ(file_size(path_), get_or_throw(compute_pool_file_bytes(get_status().options)));
   expect_migrated_pool();
+}
+
+TEST_P(MigrationTest, TenantsAreCountedBeforeTheFirstJoin) {
+  ASSERT_THAT(migrate_pool(path_), IsOk());
+  Layout layout{};
+  std::vector<std::uint64_t> words;
+  {
+    const PoolFile file = get_or_throw(PoolFile::open(path_));
+    layout = get_or_throw(Layout::parse(file.get_geometry()));
+    words.resize(layout.tenant_bucket_count * kTenantBucketBytes / kWordBytes);
+    get_or_throw(file.read_words(layout.tenants, words));
+  }
+  std::int64_t key_count = 0;
+  for (std::size_t index = 1 + offsetof(TenantUsage, key_count) / kWordBytes; index < words.size();
+       index += kWordsPerLine) {
+    key_count +=
+        tenant_format::decode_count(layout.tenants + index * kWordBytes, words[index]).value_or(-1);
+  }
+  EXPECT_EQ(key_count,
+            get_or_throw(get_or_throw(Inspector::open({directory_})).check()).value_count);
 }
 
 TEST_P(MigrationTest, OldSegmentsAreCleanedAndFreed) {

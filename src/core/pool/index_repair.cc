@@ -39,6 +39,7 @@ class IndexRepair {
       const std::size_t segment = get_segment_index(slot);
       if (slot.get_kind() == ObjectKind::page && value_bytes_[segment] != 0) return Slot();
       contents.segment_kinds[segment] = slot.get_kind();
+      contents.tenants.add_value(layout_, slot, object->probe.key.tenant);
       const Incarnation writer{object->header.incarnation};
       Incarnation& latest = contents.writers[to_integer(get_node_id(writer))];
       latest = std::max(latest, writer);

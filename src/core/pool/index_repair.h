@@ -6,6 +6,7 @@
 
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/heap/segment_state.h"
+#include "core/quota/tenant_totals.h"
 
 namespace rackpool {
 
@@ -15,6 +16,7 @@ struct IndexContents {
   std::vector<std::optional<ObjectKind>> segment_kinds;
   // By node id, the latest incarnation that has written one of the objects.
   std::vector<Incarnation> writers;
+  TenantTotals tenants;
 };
 
 // Afterwards each key has at most one slot, which references an intact object. A value that is

@@ -95,8 +95,7 @@ Result<Incarnation> revoke_ports(const PoolFile& file, std::span<const Incarnati
 }
 
 // The first node takes the segments over, and its index audit counts their garbage.
-Status rebuild_segments(const PoolFile& file, const Layout& layout) {
-  RACKPOOL_ASSIGN(contents, repair_index(file, layout));
+Status rebuild_segments(const PoolFile& file, const Layout& layout, const IndexContents& contents) {
   RACKPOOL_ASSIGN(owner, revoke_ports(file, contents.writers));
   std::vector<std::uint64_t> permissions(contents.segment_kinds.size());
   std::ranges::transform(contents.segment_kinds, permissions.begin(), [&](const auto& kind) {
@@ -112,8 +111,10 @@ Status restore_pool(const std::filesystem::path& path) {
   RACKPOOL_TRY(file.set_pool_id(get_system_runtime().get_random() | 1));
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
   RACKPOOL_TRY(repair_port_words(file, layout));
-  RACKPOOL_TRY(rebuild_segments(file, layout));
+  RACKPOOL_ASSIGN(contents, repair_index(file, layout));
+  RACKPOOL_TRY(rebuild_segments(file, layout, contents));
   RACKPOOL_TRY(clear_control_words(file, layout));
+  RACKPOOL_TRY(file.write_words(layout.tenants, contents.tenants.encode_table(layout)));
   RACKPOOL_TRY(reset_epochs(file, layout));
   RACKPOOL_TRY(raise_fencing_tokens(file, layout));
   // The command of a lock that was extended may still be running.

@@ -95,7 +95,7 @@ TenantRecount::UsageByTenant TenantRecount::repair_table() {
     const bool is_valid =
         !entry.is_damaged &&
         (entry.tenant == TenantId::none ? entry.usage == TenantUsage{}
-                                        : table_.get_bucket(entry.tenant) == bucket &&
+                                        : get_tenant_bucket(layout_, entry.tenant) == bucket &&
                                               counts.emplace(entry.tenant, entry.usage).second);
     if (!is_valid) invalid_entries.push_back(entry);
   }
@@ -183,7 +183,7 @@ Duration TenantRecount::plan_corrections() {
       addend.*field = select_smallest(scanned.*field - initial_count.*field,
                                       scanned.*field - final_count.*field);
     }
-    buckets[table_.get_bucket(tenant)].push_back(
+    buckets[get_tenant_bucket(layout_, tenant)].push_back(
         {(final_count + addend).get_share(layout_), has_entry, {tenant, addend}});
   }
 

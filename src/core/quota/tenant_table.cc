@@ -74,7 +74,7 @@ TenantTable::Entry* TenantTable::find_entry(std::span<Entry> bucket, TenantId te
 }
 
 TenantUsage TenantTable::load_usage(TenantId tenant) {
-  std::vector<Entry> bucket = load_buckets({{get_bucket(tenant)}});
+  std::vector<Entry> bucket = load_buckets({{get_tenant_bucket(layout_, tenant)}});
   RecountNeed need = RecountNeed::none;
   const Entry* const entry = find_entry(bucket, tenant, need);
   request_recount(need);
@@ -98,8 +98,8 @@ std::vector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* c
   std::map<std::uint64_t, std::size_t> bucket_indexes;
   std::vector<std::uint64_t> buckets;
   for (const Change* change : changes) {
-    if (bucket_indexes.emplace(get_bucket(change->tenant), buckets.size()).second)
-      buckets.push_back(get_bucket(change->tenant));
+    if (bucket_indexes.emplace(get_tenant_bucket(layout_, change->tenant), buckets.size()).second)
+      buckets.push_back(get_tenant_bucket(layout_, change->tenant));
   }
   std::vector<Entry> entries = load_buckets(buckets);
 
@@ -114,7 +114,8 @@ std::vector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* c
   std::vector<WordOperation> operations;
   for (Change* change : changes) {
     const std::span<Entry> bucket = std::span(entries).subspan(
-        bucket_indexes[get_bucket(change->tenant)] * kTenantsPerBucket, kTenantsPerBucket);
+        bucket_indexes[get_tenant_bucket(layout_, change->tenant)] * kTenantsPerBucket,
+        kTenantsPerBucket);
     Entry* entry = find_entry(bucket, change->tenant, need);
     if (change->addend == TenantUsage{}) {
       if (entry != nullptr) change->total = entry->usage;

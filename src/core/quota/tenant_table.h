@@ -21,6 +21,10 @@ namespace rackpool {
   return tenant_format::make_tenant_id(hash_tenant(layout, tenant));
 }
 
+[[nodiscard]] inline std::uint64_t get_tenant_bucket(const Layout& layout, TenantId tenant) {
+  return reduce_to_range(mix_bits(to_integer(tenant)), layout.tenant_bucket_count);
+}
+
 // Thread-safe.
 class TenantTable {
  public:
@@ -48,9 +52,6 @@ class TenantTable {
 
   // Returns all entries, bucket by bucket.
   [[nodiscard]] std::vector<Entry> load_entries();
-  [[nodiscard]] std::uint64_t get_bucket(TenantId tenant) const {
-    return reduce_to_range(mix_bits(to_integer(tenant)), layout_.tenant_bucket_count);
-  }
   // Makes `entries` unused. A concurrent change may remain in them.
   void reset_entries(std::span<const Entry> entries);
 

@@ -260,10 +260,15 @@ class HealthyPhase {
       PoolOffset offset = layout.tenants + index * kLineBytes;
       const auto tenant = tenant_format::decode_id(offset, load_word(offset));
       TenantUsage usage;
+      bool is_intact = tenant.has_value();
       for (const auto field : TenantUsage::kFields) {
         offset = offset + kWordBytes;
-        usage.*field = tenant_format::decode_count(offset, load_word(offset)).value_or(-1);
+        const auto count = tenant_format::decode_count(offset, load_word(offset));
+        is_intact &= count.has_value();
+        usage.*field = count.value_or(-1);
       }
+      // No node uses such an entry: the next one that loads its bucket requests a recount.
+      if (!is_intact && world_.configuration.has_damage()) continue;
       if (usage != TenantUsage{}) usages[tenant.value_or(TenantId::none)] += usage;
     }
     return usages;

@@ -5,6 +5,7 @@
 #include "core/index/object_format.h"
 #include "core/layout/node_record.h"
 #include "core/pool/creation/initial_words.h"
+#include "core/quota/tenant_totals.h"
 
 namespace rackpool::migration {
 namespace {
@@ -48,8 +49,10 @@ class PoolWriter {
   Status write_control_words() const {
     std::vector<WordFill> fills = make_initial_fills(layout_, journal_.get_footer().min_token);
     fills.push_back(make_index_fill());
+    RACKPOOL_ASSIGN(tenants, count_tenants());
+    fills.push_back(make_fill(layout_.tenants, tenants.encode_table(layout_)));
     // Every used port is revoked and has left. The first node rolls them all back, and its audit
-    // then counts the garbage of each segment and the usage of each tenant.
+    // then counts the garbage of each segment.
     Incarnation owner = Incarnation::none;
     const std::vector<std::uint64_t>& attach_counts = journal_.get_contents().attach_counts;
     for (std::uint32_t id = 0; id < attach_counts.size(); ++id) {
@@ -96,6 +99,28 @@ class PoolWriter {
       relocate_object(block, PoolOffset{entry.get_offset()}, destination);
     }
     return write_output();
+  }
+
+  // It reads the moved objects, because an earlier process may have moved them.
+  [[nodiscard]] Result<TenantTotals> count_tenants() const {
+    TenantTotals tenants;
+    std::vector<std::byte> segment(released_.segment_bytes);
+    std::optional<SegmentId> loaded_id;
+    for (std::size_t index = 0; index < entries_.size(); ++index) {
+      const PoolOffset destination = plan_.destinations[index];
+      if (entries_[index].type != IndexEntry::value || destination == PoolOffset{}) continue;
+      const SegmentId id = layout_.get_segment_id(destination);
+      const PoolOffset segment_offset = layout_.get_segment_offset(id);
+      if (std::exchange(loaded_id, id) != id) {
+        RACKPOOL_TRY(storage_.read_bytes(
+            PoolFileLayout(layout_.geometry).get_position(segment_offset), segment));
+      }
+      const std::byte* const object = &segment[destination - segment_offset];
+      const Slot slot(Probe::make_tag(layout_, ObjectKind::value, 0), destination,
+                      get_size_class(entries_[index].object_bytes));
+      tenants.add_value(layout_, slot, ObjectHeader::decode(object).get_key(object).tenant);
+    }
+    return tenants;
   }
 
   [[nodiscard]] WordFill make_index_fill() const {
