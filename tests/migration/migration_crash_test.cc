@@ -31,11 +31,10 @@ struct CrashCase {
 class MigrationCrashTest : public testing::WithParamInterface<CrashCase>, public ReleasedFixture {
  protected:
   MigrationCrashTest() : ReleasedFixture(GetParam().name) {
-    // The size of a device is a multiple of 2 MiB.
-    constexpr std::size_t kAlignment = 2 * test::kMebibyte;
     if (GetParam().medium == Medium::file) return;
-    const std::size_t spare_bytes = GetParam().medium == Medium::large_device ? 16 * kAlignment : 0;
-    released_bytes_.resize((released_bytes_.size() / kAlignment + 1) * kAlignment + spare_bytes);
+    // A full device has room for the larger control words, but not for the journal.
+    const std::size_t spare_mebibytes = GetParam().medium == Medium::large_device ? 34 : 2;
+    released_bytes_.resize(released_bytes_.size() + spare_mebibytes * test::kMebibyte);
     write_pool(released_bytes_);
   }
 
@@ -83,6 +82,8 @@ class MigrationCrashTest : public testing::WithParamInterface<CrashCase>, public
 class MigrationKillTest : public MigrationCrashTest {};
 
 TEST_P(MigrationKillTest, SurvivesAKillBeforeEveryWrite) {
+  ASSERT_THAT(migrate(), IsOk());
+  write_pool(released_bytes_);
   int step = 0;
   for (; !HasFailure(); ++step, write_pool(released_bytes_)) {
     SCOPED_TRACE(step);

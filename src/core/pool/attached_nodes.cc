@@ -13,6 +13,7 @@
 #include "core/locks/grant_canary.h"
 #include "core/membership/lease_timing.h"
 #include "core/pool/exited_nodes.h"
+#include "core/pool/migration/migration.h"
 #include "core/pool/pool_counters.h"
 
 namespace rackpool {
@@ -148,13 +149,14 @@ AttachedNodes::AttachedNodes(const std::filesystem::path& path) {
       type == std::filesystem::file_type::not_found ||
       (type == std::filesystem::file_type::regular && !PoolFile::has_magic_number(path));
   if (type != std::filesystem::file_type::regular) return;
+  is_released_ = migration::is_released_pool(path);
   if (Result<PoolFile> file = PoolFile::open_unverified(path))
     file_ = std::make_shared<PoolFile>(std::move(*file));
 }
 
 Status AttachedNodes::fence_all_nodes() const {
   // The file's nodes fence themselves, and its settings are lost with it.
-  if (is_file_missing_) get_system_runtime().sleep_for(2s);
+  if (is_file_missing_ || is_released_) get_system_runtime().sleep_for(2s);
   if (!file_) return {};
   const PoolFile& file = *file_;
   RACKPOOL_TRY(detach_mapped_nodes(file, [&] { return write_detached_ports(file); }));

@@ -25,7 +25,8 @@ class AttachedNodes {
   [[nodiscard]] bool is_file_missing() const { return is_file_missing_; }
   // For a pool that has been deleted. If one of its locks is extended, the call waits until that
   // extension has ended, since the next pool has no record of it. If `path` was already missing,
-  // any lock may be extended, and it waits for the default `lease_duration`.
+  // or of a released format, any lock may be extended, and it waits for the default
+  // `lease_duration`.
   [[nodiscard]] Status fence_all_nodes() const;
   // For a pool that stays. Does nothing while a pool process or a daemon uses it, since those
   // belong to another rack directory. It also waits for extended locks, because the rack's next
@@ -35,6 +36,7 @@ class AttachedNodes {
  private:
   std::shared_ptr<const PoolFile> file_;
   bool is_file_missing_ = false;
+  bool is_released_ = false;
 };
 
 }  // namespace rackpool

@@ -121,6 +121,13 @@ Result<Storage> create_journal_file(const fs::path& path, std::uint64_t size) {
   return std::move(file);
 }
 
+// The holder of an extended lock may still act, and no later pool has a record of it.
+Status wait_for_lock_extensions(const ReleasedPool& pool) {
+  RACKPOOL_ASSIGN(duration, pool.read_lock_extension());
+  get_system_runtime().sleep_for(duration);
+  return {};
+}
+
 // Writes the journal, and then the migration's id to the header.
 Status begin_migration(const Storage& storage, bool is_restoring, const fs::path& journal_path) {
   RACKPOOL_ASSIGN(pool, ReleasedPool::open(storage));
@@ -132,6 +139,7 @@ Status begin_migration(const Storage& storage, bool is_restoring, const fs::path
   RACKPOOL_ASSIGN(contents, read_released_contents(pool, mode));
   RACKPOOL_ASSIGN(last_token, pool.read_last_token());
   RACKPOOL_ASSIGN(plan, plan_new_pool(pool, contents));
+  RACKPOOL_TRY(wait_for_lock_extensions(pool));
 
   std::vector<std::uint64_t> copied_segments;
   for (const MoveStep& step : plan.moves.steps) {
@@ -233,6 +241,11 @@ Status migrate_storage(const Storage& storage, bool is_restoring,
   return make_error(status.error().code, prefix + status.error().message);
 }
 
+bool is_released_pool(const fs::path& path) {
+  const Result<Storage> storage = Storage::open(path, O_RDONLY | O_NONBLOCK);
+  return storage && is_released_version(read_old_version(*storage));
+}
+
 Status end_released_session(const fs::path& path) {
   using namespace std::chrono_literals;
   const Result<Storage> storage = Storage::open(path, O_RDWR | O_NONBLOCK);
@@ -246,6 +259,7 @@ Status end_released_session(const fs::path& path) {
   RACKPOOL_TRY(exclude_local_users(*storage));
   if (!is_released_version(read_old_version(*storage))) return {};
   RACKPOOL_ASSIGN(pool, ReleasedPool::open(*storage));
+  RACKPOOL_TRY(wait_for_lock_extensions(pool));
   RACKPOOL_ASSIGN(state, verify_released_state(pool));
   return state == ReleasedState::current ? mark_as_stopped(pool) : Status{};
 }

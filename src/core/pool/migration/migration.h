@@ -16,9 +16,12 @@ class Storage;
 // - `full` if the file system or the device lacks the space.
 [[nodiscard]] Status migrate_released_pool(const std::filesystem::path& path, bool is_restoring);
 
+// Whether `path` is a pool of a released format.
+[[nodiscard]] bool is_released_pool(const std::filesystem::path& path);
+
 // Lets a released pool file whose processes were killed survive a restart of the machine. Its
-// release can still open it. Does nothing for any other path, and fails if the file is in use or
-// refused.
+// release can still open it. Like a migration, it waits for extended locks. Does nothing for any
+// other path, and fails if the file is in use or refused.
 [[nodiscard]] Status end_released_session(const std::filesystem::path& path);
 
 // As `migrate_released_pool`, for `storage`, which is open for writing. If it has a fixed size that

@@ -70,8 +70,10 @@ ReleasedLayout::ReleasedLayout(const ReleasedHeader& pool_header)
   const std::uint64_t lock_table_bytes = count_buckets(parameters.lock_capacity) * kLine;
   const std::uint64_t load_history_bytes =
       kLine + 2 * segment_count * std::max<std::uint64_t>(2, segment_bytes / kMebibyte) * kWord;
-  // Counters, lock grants and signals.
-  segment_words_offset = epoch_offset + 3 * kReplicaBytes + 2 * lock_table_bytes + kLine;
+  // Counters and lock grants.
+  lock_extensions_offset = epoch_offset + 3 * kReplicaBytes + lock_table_bytes;
+  // Lock extensions and signals.
+  segment_words_offset = lock_extensions_offset + lock_table_bytes + kLine;
   // Segment words, segment usage, load history, locks, load locks and load progress.
   recovery_words_offset = segment_words_offset + align_up(segment_count * 4 * kWord, kLine) +
                           align_up(segment_count * 2 * kWord, kLine) +
@@ -122,6 +124,20 @@ Result<ReleasedPool> ReleasedPool::open(const Storage& storage) {
   RACKPOOL_ASSIGN(port_lines, pool.read_array<ReleasedPortLine>(0, header.port_count));
   pool.port_lines_ = std::move(port_lines);
   return pool;
+}
+
+// Format 2 has no extensions. A word is one more than the epoch of its extension, and an extension
+// at epoch 0 has ended.
+Result<Duration> ReleasedPool::read_lock_extension() const {
+  if (!layout_.is_format_3()) return Duration::zero();
+  const std::uint64_t table_bytes =
+      layout_.segment_words_offset - kLine - layout_.lock_extensions_offset;
+  RACKPOOL_ASSIGN(words, read_array(layout_.lock_extensions_offset, table_bytes / kWord));
+  if (std::ranges::max(words) <= 1) return Duration::zero();
+  const Duration deadline(layout_.parameters.renew_deadline_ns);
+  const Duration slack =
+      std::min(Duration(layout_.parameters.lease_duration_ns) - deadline, deadline);
+  return std::min<Duration>(deadline + slack / 2, std::chrono::seconds(6));
 }
 
 // The log is a line for a checkpoint, a line for its header, and then its body. If a checksum is

@@ -85,6 +85,7 @@ struct ReleasedLayout {
   std::uint64_t data_offset;
   std::uint64_t end_offset;
   // These are valid only in format 3.
+  std::uint64_t lock_extensions_offset;
   std::uint64_t segment_words_offset;
   std::uint64_t recovery_words_offset;
   std::uint64_t transactions_offset;
@@ -145,6 +146,8 @@ class ReleasedPool {
 
   // Returns the greatest fencing token on which two replicas of a counter agree.
   [[nodiscard]] Result<std::uint64_t> read_last_token() const;
+  // Returns for how long after the pool's last use the extension of a lock may last.
+  [[nodiscard]] Result<Duration> read_lock_extension() const;
 
  private:
   ReleasedPool(const Storage& storage, const ReleasedHeader& header)
