@@ -23,6 +23,9 @@ loads it if the pool is gone. That deleted the moves, their crash records and ro
 A first design kept the snapshot while the rack ran, as a fallback after a power failure. But the next start would then have to
 serve old values silently, or refuse to start until an operator ran `restore`. It starts empty with a warning, as before.
 
+A model-run test then found that an `export` from a stopped rack with a full disk deleted the only snapshot, and could not write the
+next. So from `down --keep-pool` until the next start, a session leaves the old snapshot, and the generation record makes it stale.
+
 ## Cost
 
 A stop writes the pool's non-zero parts to the rack directory. The pool process of a `tcp` or `native` rack does that before it

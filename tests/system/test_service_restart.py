@@ -7,10 +7,11 @@ import subprocess
 
 import pytest
 
-from rack_driver import (EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY, Rack, is_running,
-                         needs_root, wait_until)
+from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY,
+                         Rack, is_running, needs_root, wait_until)
 from test_disk_failures import (  # noqa: F401
     VALUES, fill_file_system, lock_cached_pages, mount_thin_disk)
+from test_executor_faults import list_executors
 
 UNIT_DIRECTORY = SOURCE_DIRECTORY / "packaging/systemd"
 UNIT = (UNIT_DIRECTORY / "rackpool.service").read_text()
@@ -113,6 +114,24 @@ def test_last_leave_saves_the_pool_or_fails(disk):
         rack.inject_fault("restart", 0)
         rack.run_command("leave")
         assert (rack.directory / "nodes/pool.snapshot/pool").exists()
+    finally:
+        rack.run_command("down", reap_timeout=0)
+
+
+@needs_root
+def test_application_on_a_stopped_rack_with_a_full_disk_destroys_no_snapshot(disk):
+    rack = Rack(disk.mount_point / "rack")
+    try:
+        rack.start_nodes(1, "64MiB").put_value("key", VALUES["key-0"])
+        rack.run_command("down", "--keep-pool", reap_timeout=0)
+        fill_file_system(disk.mount_point / "filler")
+        rack.run_command("list")
+        wait_until(lambda: not list_executors(rack))
+        reboot_machine(rack)
+        (disk.mount_point / "filler").unlink()
+        rack.expect_error(EXIT_CORRUPT, "is stale", "up")
+        rack.run_command("restore", rack.directory / "nodes/pool.snapshot/pool")
+        assert rack.start_nodes(1, "64MiB").get_value("key") == VALUES["key-0"]
     finally:
         rack.run_command("down", reap_timeout=0)
 

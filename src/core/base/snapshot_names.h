@@ -9,5 +9,8 @@ inline constexpr const char* kSnapshotLinkSuffix = ".snapshot";
 // up if its partial file is removed.
 inline constexpr const char* kSnapshotName = "pool";
 inline constexpr const char* kPartialSnapshotName = "pool.partial";
+// An empty file, which exists while the rack is stopped. A session then leaves the snapshot until a
+// newer one replaces it.
+inline constexpr const char* kRetentionMarkerName = "retained";
 
 }  // namespace rackpool

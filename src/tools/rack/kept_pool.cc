@@ -14,6 +14,7 @@
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 #include "tools/rack/memory_pool.h"
+#include "tools/rack/rack_files.h"
 
 namespace rackpool::rack {
 namespace {
@@ -96,11 +97,17 @@ Status save_kept_pool(const RackLayout& rack) {
   if (!migrate_pool(link)) return {};
   const Status status =
       enable_pool_snapshots(rack).and_then([&] { return save_pool_snapshot(link); });
+  if (status && is_stopped_rack(rack))
+    ::mknod((get_snapshot_directory(rack) / kRetentionMarkerName).c_str(), S_IFREG | 0600, 0);
   if (status) return {};
   return make_error(
       status.error().code,
       concatenate("the pool stays only in memory, where a reboot or a logout deletes ",
                   "it: ", status.error().message));
+}
+
+void end_snapshot_retention(const RackLayout& rack) {
+  ::unlink((get_snapshot_directory(rack) / kRetentionMarkerName).c_str());
 }
 
 Status load_kept_pool(const RackLayout& rack) {
@@ -126,7 +133,7 @@ Status remove_kept_pool(const RackLayout& rack) {
   ::unlink((directory / kPartialSnapshotName).c_str());
   const FileDescriptor lock = lock_snapshot_directory(rack);
   if (!lock) return {};
-  for (const char* name : {kPartialSnapshotName, kSnapshotName})
+  for (const char* name : {kPartialSnapshotName, kSnapshotName, kRetentionMarkerName})
     ::unlink((directory / name).c_str());
   // A power failure must not bring the deleted values back.
   if (::rmdir(directory.c_str()) == 0) return sync_file(rack.get_nodes_directory());

@@ -13,6 +13,9 @@ namespace rackpool::rack {
 [[nodiscard]] Status enable_pool_snapshots(const daemon::RackLayout& rack);
 // Saves the snapshot of such a pool, unless it exists or the pool is in use.
 [[nodiscard]] Status save_kept_pool(const daemon::RackLayout& rack);
+// A stopped rack's snapshot is retained, so an application's session does not delete it. If that
+// session's own save fails, a start after a reboot refuses the older one until it is restored.
+void end_snapshot_retention(const daemon::RackLayout& rack);
 // Recreates the pool from its snapshot, if it has one and is gone.
 [[nodiscard]] Status load_kept_pool(const daemon::RackLayout& rack);
 // Deletes the snapshot directory, so that no executor saves another snapshot.

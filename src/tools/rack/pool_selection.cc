@@ -207,6 +207,7 @@ Status publish_pool(const RackLayout& rack, const Settings& settings) {
   if (is_remote) RACKPOOL_TRY(reserve_pool_address(rack));
   if (!settings.pool_file.empty()) RACKPOOL_TRY(publish_pool_file(rack, settings.pool_file));
   RACKPOOL_TRY(record_pool_boot(rack));
+  end_snapshot_retention(rack);
   if (const Status status = enable_pool_snapshots(rack); !status) {
     std::cerr << "rackpool: warning: a reboot will delete the pool: " << status.error().message
               << '\n';

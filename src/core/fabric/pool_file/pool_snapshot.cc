@@ -42,6 +42,16 @@ std::optional<SnapshotDirectory> open_snapshot_directory(const PoolFile& file) {
   return SnapshotDirectory{path, std::move(descriptor), file_status.st_uid};
 }
 
+// Returns false if a snapshot stays. A short session on a stopped rack must not destroy its only
+// durable copy, since the disk may have no space for the next one.
+bool remove_unretained_snapshot(int directory) {
+  if (faccessat(directory, kRetentionMarkerName, F_OK, 0) != 0 &&
+      unlinkat(directory, kSnapshotName, 0) == 0) {
+    return fsync(directory) == 0;
+  }
+  return faccessat(directory, kSnapshotName, F_OK, 0) != 0;
+}
+
 // Skips the parts that are zero. Returns false as soon as `should_continue` does.
 Result<bool> copy_contents(const PoolFile& file, const fs::path& path, int descriptor,
                            const std::function<bool()>& should_continue) {
@@ -85,7 +95,7 @@ Status write_snapshot(const PoolFile& file, const Superblock& superblock,
   if (!is_complete) return {};
   if (renameat(parent, kPartialSnapshotName, parent, kSnapshotName) != 0)
     return make_system_error(concatenate("cannot create ", path));
-  if (!is_current()) unlinkat(parent, kSnapshotName, 0);
+  if (!is_current()) remove_unretained_snapshot(parent);
   if (fsync(parent) == 0) return {};
   return make_system_error(concatenate("cannot synchronise ", directory.path));
 }
@@ -123,11 +133,9 @@ Status SnapshotWriter::save_snapshot() const {
   return status;
 }
 
-// If this fails, the GenerationRecord makes the snapshot stale.
-void remove_pool_snapshot(const PoolFile& file) {
+bool remove_pool_snapshot(const PoolFile& file) {
   const std::optional<SnapshotDirectory> directory = open_snapshot_directory(file);
-  if (directory && unlinkat(directory->descriptor.get(), kSnapshotName, 0) == 0)
-    fsync(directory->descriptor.get());
+  return !directory || remove_unretained_snapshot(directory->descriptor.get());
 }
 
 Status copy_pool_file(const PoolFile& snapshot, const fs::path& path) {

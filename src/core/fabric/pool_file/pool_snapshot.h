@@ -6,6 +6,7 @@
 // Invariant: the directory holds a snapshot only while that equals the pool. A session changes the
 // superblock and then removes the snapshot, whereas `save_snapshot` names the snapshot and
 // then compares the superblock. So if the two overlap, at least one of them removes it.
+// The exception is a retained snapshot, which the GenerationRecord makes stale instead.
 #pragma once
 
 #include "core/fabric/pool_file/pool_file.h"
@@ -37,7 +38,8 @@ class SnapshotWriter {
   SnapshotDirectory directory_;
 };
 
-void remove_pool_snapshot(const PoolFile& file);
+// Returns false if a snapshot stays.
+bool remove_pool_snapshot(const PoolFile& file);
 
 // Creates the fully allocated pool file `path` as a copy of `snapshot`. It appears once complete.
 [[nodiscard]] Status copy_pool_file(const PoolFile& snapshot, const std::filesystem::path& path);

@@ -92,10 +92,10 @@ Status WriteSession::resume_generation() {
 
 Status WriteSession::complete_start(FilePreparer prepare_file) {
   RACKPOOL_TRY(file_.synchronise());
-  remove_pool_snapshot(file_);
+  const bool has_snapshot = !remove_pool_snapshot(file_);
   if (prepare_file != nullptr) RACKPOOL_TRY(prepare_file(file_));
   superblock_.token_bound = std::max(superblock_.token_bound, read_token_floor(user_id_));
-  RACKPOOL_TRY(store_record(/*is_durable=*/is_on_disk_));
+  RACKPOOL_TRY(store_record(/*is_durable=*/is_on_disk_ || has_snapshot));
   superblock_.state = PoolFileState::in_use;
   return write_superblock(file_, superblock_);
 }
