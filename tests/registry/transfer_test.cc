@@ -1,4 +1,6 @@
 // Ranges, retries, redirects and mirrors.
+#include <sys/resource.h>
+
 #include <future>
 
 #include "registry/client_fixture.h"
@@ -19,6 +21,18 @@ TEST_F(TransferTest, ReadsRangesOverOneConnection) {
   }
   EXPECT_EQ(get_client().get_counters().connection_count, 1);
   EXPECT_EQ(get_client().get_counters().blob_bytes, expected_bytes);
+}
+
+TEST_F(TransferTest, NamesTheCauseIfNoSocketCanBeCreated) {
+  MockServer server(get_blob_handler());
+  ASSERT_THAT(read_blob(MockServer(get_blob_handler()).get_host()), IsOk());
+  rlimit limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit zero_limit{0, limit.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &zero_limit), 0);
+  const auto result = read_blob(server.get_host());
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_THAT(result, FailsWith(ErrorCode::io_error, "Too many open files"));
 }
 
 TEST_F(TransferTest, RefusesRangeOutsideBlob) {

@@ -75,6 +75,22 @@ def test_ssl_cert_dir_needs_no_hashed_names(tmp_path):
                          SSL_CERT_DIR=f"{tmp_path}/absent:{directory}") == IMAGE.digest
 
 
+@pytest.mark.parametrize("use_tls", [False, True])
+def test_ssl_cert_dir_is_read_once_and_only_for_tls(tmp_path, use_tls):
+    with Registry(tmp_path / "registry", use_tls=use_tls) as registry:
+        directory = tmp_path / "authorities"
+        directory.mkdir()
+        if use_tls:
+            shutil.copy(registry.ca_file, directory / "own")
+        # LeakSanitizer fails under a tracer.
+        result = subprocess.run(
+            ["strace", "-f", "-e", "trace=openat", PROBE, registry.push_image("app", IMAGE),
+             "/dev/null", ""], text=True, capture_output=True,
+            env={**os.environ, "SSL_CERT_DIR": directory, "ASAN_OPTIONS": "detect_leaks=0"})
+    assert result.stdout == IMAGE.digest
+    assert result.stderr.count(f'"{directory}"') == (1 if use_tls else 0)
+
+
 @needs_root
 @pytest.mark.parametrize("name", ["ca-certificates.crt", "own.pem"])
 def test_authority_without_a_hashed_name_in_the_system_directory(tmp_path, name):

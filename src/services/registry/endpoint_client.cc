@@ -4,7 +4,7 @@
 
 #include "core/base/errors.h"
 #include "services/registry/json_document.h"
-#include "services/registry/system_authorities.h"
+#include "services/registry/proxy_environment.h"
 
 namespace rackpool::registry {
 namespace {
@@ -359,15 +359,19 @@ Attempt<EndpointClient::Reply> EndpointClient::send_request(const Endpoint& endp
   request.connect_timeout = endpoint.entry.dial_timeout;
   // Parsing all authorities takes far longer than a handshake, so a process begins with the hashed
   // links in /etc/ssl/certs, which OpenSSL reads on demand.
-  const auto perform_request = [&](bool uses_all_authorities) {
+  const std::string endpoint_ca_pem = tls.ca_pem;
+  const auto perform_request = [&](bool uses_all_authorities, bool must_reload) {
     tls.uses_hashed_directory = !uses_all_authorities;
-    if (uses_all_authorities) tls.ca_pem += load_system_authorities();
+    if (uses_all_authorities)
+      tls.ca_pem =
+          endpoint_ca_pem + system_authorities_.get_pem(options_.clock->get_time(), must_reload);
     return transport_.perform_request(request, tls, download, stop_token);
   };
-  const bool uses_all_authorities = needs_all_authorities_;
-  HttpOutcome outcome = perform_request(uses_all_authorities);
-  if (outcome.failure == TransportFailure::certificate && !uses_all_authorities) {
-    outcome = perform_request(/*uses_all_authorities=*/true);
+  const bool uses_tls = request.url.is_tls || find_proxy(request.url).starts_with("https://");
+  HttpOutcome outcome = perform_request(uses_tls && needs_all_authorities_, /*must_reload=*/false);
+  // The authority may also have been installed since the files were read.
+  if (outcome.failure == TransportFailure::certificate) {
+    outcome = perform_request(/*uses_all_authorities=*/true, /*must_reload=*/true);
     if (outcome.response.status != 0) needs_all_authorities_ = true;
   }
   return Reply{std::move(outcome), request.url.get_origin()};

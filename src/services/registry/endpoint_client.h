@@ -16,6 +16,7 @@
 #include "services/registry/download.h"
 #include "services/registry/host_policy.h"
 #include "services/registry/http_transport.h"
+#include "services/registry/system_authorities.h"
 
 namespace rackpool::registry {
 
@@ -87,7 +88,8 @@ class EndpointClient {
   AuthorizationCache authorizations_;
   // A bounded set for `has_redirected`. The values are unused.
   AuthorizationCache redirects_;
-  // Whether requests trust `load_system_authorities` instead of the hashed directory.
+  SystemAuthorities system_authorities_;
+  // Whether requests trust `system_authorities_` instead of the hashed directory.
   std::atomic<bool> needs_all_authorities_{std::getenv("SSL_CERT_DIR") != nullptr};
   std::mutex mutex_;
   // Of the hosts that may use either scheme. Guarded by `mutex_`.

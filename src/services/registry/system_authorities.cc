@@ -11,6 +11,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Duration kCacheDuration = std::chrono::seconds(10);
+
 const char* get_variable(const char* name, const char* default_value) {
   const char* value = std::getenv(name);
   return value != nullptr && *value != '\0' ? value : default_value;
@@ -28,8 +30,6 @@ void add_certificates(const fs::path& path, std::set<std::string>& certificates)
   }
 }
 
-}  // namespace
-
 std::string load_system_authorities() {
   std::set<std::string> certificates;
   add_certificates(get_variable("SSL_CERT_FILE", "/etc/ssl/certs/ca-certificates.crt"),
@@ -44,6 +44,17 @@ std::string load_system_authorities() {
   std::string pem;
   for (const std::string& certificate : certificates) pem += certificate;
   return pem;
+}
+
+}  // namespace
+
+std::string SystemAuthorities::get_pem(TimePoint now, bool must_reload) {
+  const std::lock_guard lock(mutex_);
+  if (now >= expiry_time_ || must_reload) {
+    pem_ = load_system_authorities();
+    expiry_time_ = now + kCacheDuration;
+  }
+  return pem_;
 }
 
 }  // namespace rackpool::registry
