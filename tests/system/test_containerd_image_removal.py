@@ -10,7 +10,7 @@ from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, SLEEP, USERS, build_data_image, expect_rpc_error, fill_pool, pull_as,
     start_cluster)
 from image_builder import build_image
-from node_records import list_image_records, read_database_bytes
+from node_records import list_image_records, list_leases, read_database_bytes
 from rack_driver import wait_until
 from registry_fixtures import Registry, encode_auth
 from slow_proxy import SlowProxy
@@ -120,3 +120,31 @@ def test_removed_image_stays_a_source_until_its_layers_have_no_user(cluster):
     assert containerd.execute_script(container_id, "sha256sum /data") == expected
     containerd.remove_pods_and_images()
     wait_for_deletion(rack, "alice", timeout_s=30)
+
+
+def test_removed_image_that_another_tenant_pulls_again_grants_no_new_container(cluster):
+    rack = cluster.start_rack(SETTINGS, nodes=1)
+    containerd, registry = cluster.start_containerd(0), cluster.registry
+    cluster.permissions["bob"].append("private")
+    pod, (image, expected) = containerd.run_pod("team-alice"), build_data_image(1, 1000)
+    reference = registry.push_image("private", image)
+    image_id = pull_as(containerd, "alice", reference)
+    container_id = containerd.create_container(pod, image_id, SLEEP)
+
+    def remove_image():
+        containerd.remove_image(image_id)
+        wait_until(lambda: any(lease.tenant == "team-alice" and lease.holder_data == "removed"
+                               for lease in list_leases(rack, "snapshotter")))
+
+    remove_image()
+    pull_as(containerd, "alice", reference)
+    assert containerd.run_container(pod, image_id, ["sha256sum", "/data"]) == expected
+    remove_image()
+    pull_as(containerd, "bob", reference)
+    assert "not authorised" in expect_rpc_error(None, containerd.start_container, pod, image_id,
+                                                SLEEP)
+    containerd.runtime.call_method("StartContainer", "Id", id=container_id)
+    assert containerd.execute_script(container_id, "sha256sum /data") == expected
+    containerd.remove_pods()
+    wait_for_deletion(rack, "alice", timeout_s=30)
+    assert is_secret_stored(rack, "bob")

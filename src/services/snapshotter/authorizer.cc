@@ -24,7 +24,8 @@ RpcResult<Authorizer::Tenants> Authorizer::authorize_creation(const grpc::Server
                                                               const LowerLayers& layers) {
   const Caller caller{&context, /*holds_snapshot_lock=*/true};
   if (options_.tenant_from_namespace) {
-    if (const auto volume = parse_volume_key(key)) return authorize_volume(caller, *volume, layers);
+    if (const auto volume = parse_volume_key(key))
+      return authorize_volume(caller, *volume, layers, "");
     // CRI copies the checkpoint's files into a container whose own image is the base image.
     if (is_checkpoint_key(key)) {
       ++counters_.refused_mount_count;
@@ -41,19 +42,22 @@ RpcResult<Authorizer::Tenants> Authorizer::authorize_mount(const grpc::ServerCon
   const Caller caller{&context};
   const auto& [record, layers] = snapshot;
   const std::string& key = record.info().name();
+  const std::string& mounted_tenant = record.mounted_tree().tenant();
   const std::optional<std::string> client_key = parse_cri_key(key);
   if (options_.tenant_from_namespace && client_key && !is_unpack_key(key)) {
-    if (const auto volume = parse_volume_key(key)) return authorize_volume(caller, *volume, layers);
+    if (const auto volume = parse_volume_key(key))
+      return authorize_volume(caller, *volume, layers, mounted_tenant);
     RACKPOOL_ASSIGN(container, containerd_.find_container(context, *client_key));
-    if (container) return authorize_container(caller, *container, layers);
+    if (container) return authorize_container(caller, *container, layers, mounted_tenant);
     RACKPOOL_TRY(containerd_.check_is_snapshot_client(context, *client_key));
   }
-  return list_holders(caller, layers, record.mounted_tree().tenant());
+  return list_holders(caller, layers, mounted_tenant);
 }
 
 RpcResult<Authorizer::Tenants> Authorizer::authorize_container(const Caller& caller,
                                                                const Container& container,
-                                                               const LowerLayers& layers) {
+                                                               const LowerLayers& layers,
+                                                               const std::string& mounted_tenant) {
   if (container.kind != Container::Kind::pod_container) {
     // containerd reports no pull that finds all its snapshots. Every pod needs the sandbox image,
     // which must not depend on the credentials of a namespace that has pulled the same layers.
@@ -61,7 +65,7 @@ RpcResult<Authorizer::Tenants> Authorizer::authorize_container(const Caller& cal
       const Tenant tenant = puller_.get_tenant();
       RACKPOOL_ASSIGN(
           is_held, has_authorization(caller, tenant, decode_digest(layers.pool_record->chain_id()),
-                                     std::nullopt));
+                                     std::nullopt, mounted_tenant));
       if (!is_held) std::ignore = pull_without_secret(caller, tenant, container.image);
     }
     return list_holders(caller, layers, options_.tenant);
@@ -69,7 +73,8 @@ RpcResult<Authorizer::Tenants> Authorizer::authorize_container(const Caller& cal
   const Tenant tenant = puller_.get_tenant(container.pod_namespace);
   const registry::Digest chain_id = get_top_chain_id(layers);
   RACKPOOL_ASSIGN(image_id, to_rpc_result(registry::ContentDigest::parse(container.image)));
-  RACKPOOL_ASSIGN(is_authorized, has_authorization(caller, tenant, chain_id, image_id));
+  RACKPOOL_ASSIGN(is_authorized,
+                  has_authorization(caller, tenant, chain_id, image_id, mounted_tenant));
   if (is_authorized) return Tenants{tenant.name};
   RACKPOOL_ASSIGN(pull,
                   pull_without_secret(caller, tenant, container.image, container.specified_image));
@@ -80,7 +85,8 @@ RpcResult<Authorizer::Tenants> Authorizer::authorize_container(const Caller& cal
 
 RpcResult<Authorizer::Tenants> Authorizer::authorize_volume(const Caller& caller,
                                                             const ImageVolume& volume,
-                                                            const LowerLayers& layers) {
+                                                            const LowerLayers& layers,
+                                                            const std::string& mounted_tenant) {
   RACKPOOL_ASSIGN(sandbox, containerd_.find_container(*caller.context, volume.pod_id));
   if (!sandbox) {
     return make_rpc_error(grpc::UNAVAILABLE,
@@ -88,7 +94,8 @@ RpcResult<Authorizer::Tenants> Authorizer::authorize_volume(const Caller& caller
   }
   const Tenant tenant = puller_.get_tenant(sandbox->pod_namespace);
   const registry::Digest chain_id = get_top_chain_id(layers);
-  RACKPOOL_ASSIGN(is_authorized, has_authorization(caller, tenant, chain_id, std::nullopt));
+  RACKPOOL_ASSIGN(is_authorized,
+                  has_authorization(caller, tenant, chain_id, std::nullopt, mounted_tenant));
   if (is_authorized) return Tenants{tenant.name};
   RACKPOOL_ASSIGN(manifest, containerd_.find_manifest(*caller.context, volume.target_digest));
   if (manifest) {
@@ -118,9 +125,10 @@ Authorizer::Tenants Authorizer::list_holders(const Caller& caller, const LowerLa
 
 RpcResult<bool> Authorizer::has_authorization(
     const Caller& caller, const Tenant& tenant, const registry::Digest& chain_id,
-    const std::optional<registry::ContentDigest>& image_id) {
+    const std::optional<registry::ContentDigest>& image_id, const std::string& mounted_tenant) {
   for (const auto& record : store_.find_leased_images(chain_id, image::Owner::snapshotter)) {
     if (record->tenant != tenant.name || !record->find_chain(chain_id)) continue;
+    if (tenant.name != mounted_tenant && puller_.is_image_removed(*record)) continue;
     if (!image_id) return true;
     if (image::get_chain_id(record->layers) != chain_id) continue;
     if (record->config_digest == image_id) return true;

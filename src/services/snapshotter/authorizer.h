@@ -41,10 +41,13 @@ class Authorizer {
                                                    const Snapshot& snapshot);
 
  private:
+  // `mounted_tenant` is that of the snapshot's `mounted_tree`, or empty. It keeps its access to
+  // that snapshot after the image's removal.
   RpcResult<Tenants> authorize_container(const Caller& caller, const Container& container,
-                                         const LowerLayers& layers);
+                                         const LowerLayers& layers,
+                                         const std::string& mounted_tenant);
   RpcResult<Tenants> authorize_volume(const Caller& caller, const ImageVolume& volume,
-                                      const LowerLayers& layers);
+                                      const LowerLayers& layers, const std::string& mounted_tenant);
   // Returns the tenants that hold the pooled layers: `preferred_tenant`, and then the others,
   // latest pull first. If there is none, it pulls the image that the pool snapshot's labels name.
   Tenants list_holders(const Caller& caller, const LowerLayers& layers,
@@ -54,7 +57,8 @@ class Authorizer {
   // its top chain, and `image_id` its configuration.
   RpcResult<bool> has_authorization(const Caller& caller, const Tenant& tenant,
                                     const registry::Digest& chain_id,
-                                    const std::optional<registry::ContentDigest>& image_id);
+                                    const std::optional<registry::ContentDigest>& image_id,
+                                    const std::string& mounted_tenant);
   // Pulls `image` by its names until one succeeds, starting with the repository of
   // `specified_image`. Returns that pull, or null.
   RpcResult<std::shared_ptr<const Pull>> pull_without_secret(

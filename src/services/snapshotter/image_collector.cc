@@ -69,6 +69,7 @@ void ImageCollector::release_unused_images(const std::stop_token& stop_token) {
     spdlog::debug("cannot list containerd's images: {}", digests.error().error_message());
   const ChainUsage usage = snapshots_.get_chain_usage();
   const auto is_in_use = [&](const image::ImageRecord& record) {
+    if (puller_.is_image_removed(record)) return false;
     if (digests) return digests->contains(record.config_digest.value_or(record.manifest_digest));
     // Without an answer, only an image that has no snapshot is certainly absent.
     return record.layers.empty() || usage.layer_chain_ids.contains(record.layers[0].chain_id);
@@ -77,8 +78,9 @@ void ImageCollector::release_unused_images(const std::stop_token& stop_token) {
   // A release ends the authorisations of all the tenant's references with that manifest.
   std::set<TenantImage> kept_images;
   for (const image::RecordPointer& record : records) {
-    if (std::ranges::count(unused_records, record) == 0)
-      kept_images.emplace(record->tenant, record->manifest_digest);
+    if (std::ranges::count(unused_records, record) != 0) continue;
+    kept_images.emplace(record->tenant, record->manifest_digest);
+    if (!is_in_use(*record)) puller_.mark_image_removed(*record);
   }
   for (const image::RecordPointer& record : unused_records) {
     const TenantImage image(record->tenant, record->manifest_digest);

@@ -2,7 +2,8 @@
 // image store then deletes their records and pull secrets.
 //
 // An authorisation stays while containerd has its image, whatever client would remove that. After
-// that it stays only while a snapshot would have no other source for its pooled layers.
+// that it stays only while a snapshot would have no other source for its pooled layers, and grants
+// no new snapshot.
 #pragma once
 
 #include <condition_variable>

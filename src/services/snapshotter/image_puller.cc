@@ -20,6 +20,8 @@ constexpr Duration kRetentionTime = std::chrono::minutes(1);
 constexpr Duration kCancellationPollInterval = std::chrono::milliseconds(100);
 // A pull that holds containerd's snapshot lock may do so for this long before the lock is probed.
 constexpr std::chrono::seconds kLockProbeDelay{1};
+// The ImageLease::holder_data of `mark_image_removed`.
+constexpr const char* kRemovedMark = "removed";
 
 // A namespace must not direct requests at this machine's services or at a cloud's metadata service.
 // A host name that resolves to such an address needs no check: it is reached only with TLS, so no
@@ -202,14 +204,29 @@ void ImagePuller::begin_collection() {
   std::erase_if(finished_pulls_, [](const FinishedPull& entry) { return entry.pull.expired(); });
 }
 
+// A running pull may have stored any authorisation of its tenant.
+bool ImagePuller::has_recent_pull(const TenantImage& image) const {
+  return running_pulls_.contains(image.first) ||
+         std::ranges::count(finished_pulls_, image, &FinishedPull::image) != 0;
+}
+
+void ImagePuller::mark_image_removed(const image::ImageRecord& record) {
+  const std::lock_guard lock(mutex_);
+  if (has_recent_pull({record.tenant, record.manifest_digest})) return;
+  // The next collection repeats it after an error. A pull writes the lease without the mark.
+  std::ignore = backend_.store->get_leases().write_lease(
+      {.key = record.make_lease_key(image::Owner::snapshotter), .holder_data = kRemovedMark});
+}
+
+bool ImagePuller::is_image_removed(const image::ImageRecord& record) const {
+  const auto leases = backend_.store->get_leases().find_leases(record.make_lease_key());
+  return std::ranges::count(leases, kRemovedMark, &image::ImageLease::holder_data) != 0;
+}
+
 bool ImagePuller::release_image(const TenantImage& image) {
   const auto& [tenant, manifest_digest] = image;
   const std::lock_guard lock(mutex_);
-  // A running pull may have stored any authorisation of its tenant.
-  if (running_pulls_.contains(tenant) ||
-      std::ranges::count(finished_pulls_, image, &FinishedPull::image) != 0) {
-    return false;
-  }
+  if (has_recent_pull(image)) return false;
   const Status status = backend_.store->release_snapshotter_image(tenant, manifest_digest);
   if (status || has_error(status, ErrorCode::not_found)) return true;
   spdlog::warn("cannot release {}: {}", manifest_digest.to_string(), status.error().describe());

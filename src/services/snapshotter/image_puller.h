@@ -102,6 +102,10 @@ class ImagePuller {
   // Ends the authorisation and returns true, unless a pull of it has existed since
   // `begin_collection`: containerd may have got the image after that look.
   [[nodiscard]] bool release_image(const TenantImage& image);
+  // Under the same condition, records that containerd has removed the image. Until the tenant pulls
+  // it again, the record then serves only existing snapshots, whoever else brings the image back.
+  void mark_image_removed(const image::ImageRecord& record);
+  [[nodiscard]] bool is_image_removed(const image::ImageRecord& record) const;
 
  private:
   struct FinishedPull {
@@ -120,7 +124,8 @@ class ImagePuller {
   void stop_blocking_pulls();
   std::shared_ptr<const Pull> find_pull(const registry::Digest& chain_id,
                                         const std::optional<registry::Reference>& reference);
-  // The caller holds `mutex_`.
+  // The callers of these two hold `mutex_`.
+  [[nodiscard]] bool has_recent_pull(const TenantImage& image) const;
   void erase_expired_pulls();
 
   const Backend backend_;
