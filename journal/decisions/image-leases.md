@@ -32,8 +32,7 @@ memory at the failure, writes it again in whole pages, and checkpoints only a lo
 by its own three; it runs after deleted credentials, after 10 s without a change, and at 4 MiB of log. The log keeps 512 KiB
 allocated, so `remove` works on a full disk.
 
-**What remains.** SQLite takes a damaged frame for the end of its log. Damage there, followed by a restart before the next
-checkpoint, silently drops the later commits. Damage to the lease table's pages or to the index fails all images of the node,
+**What remains.** Damage in the log [is detected](durable-commit-count.md), and fails the whole database. Damage to the lease table's pages or to the index fails all images of the node,
 with an error that names the file.
 
 **Full disk.** With 10 mounts, a restart failed on a full XFS (at a socket, or at the FUSE mount point), and succeeded on ext4

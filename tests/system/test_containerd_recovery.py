@@ -17,7 +17,7 @@ from containerd_fixtures import (  # noqa: F401
     SLEEP, build_data_image, expect_rpc_error, hash_data, is_snapshotter_reachable, pull_as,
     restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, list_program_entries
-from node_records import damage_image_record, list_image_records
+from node_records import damage_image_record, edit_database, list_image_records, list_leases
 from rack_driver import wait_until
 from test_snapshot_records import damage_record, replace_record
 from test_snapshot_service import Snapshots
@@ -178,6 +178,23 @@ def test_image_volume_that_rebuilds_its_tables_blocks_no_pod(cluster, registry):
     expect_creation_blocks_no_pod(containerd, registry, pod, reference, mounts=mounts)
     assert containerd.run_container(pod, reference, ["cat", "/volume/file"],
                                     mounts=mounts).strip() == "text"
+
+
+def test_only_the_container_whose_mount_has_lost_its_record_is_killed(cluster):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    pod, container_ids, tree_ids = containerd.run_pod(), [], []
+    for seed, name in enumerate(("app", "other")):
+        image_id = containerd.pull_image(
+            cluster.registry.push_image(name, build_data_image(seed)[0]), True)
+        container_ids.append(containerd.start_container(pod, image_id, SLEEP))
+        tree_ids.append(max(lease.holder_id for lease in list_leases(rack, "tree")))
+    rack.inject_fault("kill", 0)
+    assert edit_database(rack, "DELETE FROM leases WHERE holder_id = ?", tree_ids[0]) == 1
+    restart_node_and_reconnect(rack, containerd)
+    wait_until(lambda: containerd.has_exited(container_ids[0]))
+    assert "the mounts of 1 containers or image volumes have no record" in rack.read_log(0)
+    assert containerd.execute_script(container_ids[1], "sha256sum /data") == build_data_image(1)[1]
 
 
 def get_latest_snapshot(rack):

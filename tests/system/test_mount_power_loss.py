@@ -11,8 +11,10 @@ import pytest
 
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, run_shell)
-from node_records import list_leases
+from image_builder import build_image
+from node_records import list_image_records, list_leases, read_database_bytes
 from rack_driver import wait_until
+from registry_fixtures import Registry, encode_auth
 from test_snapshot_commits import EXT4_GOING_FLAGS_NOLOGFLUSH, EXT4_IOC_SHUTDOWN
 from test_tree_restore import kill_node_and_keeper
 
@@ -63,3 +65,31 @@ def test_mount_path_survives_power_loss(make_rack, registry, tmp_path, is_attach
     wait_until((root / "data").exists)
     assert (root / "data").read_bytes() == b"contents"
     assert rack.mount_image(image) == root
+
+
+@pytest.mark.parametrize("command", ["remove", "down"])
+def test_removal_survives_power_loss(create_rack, tmp_path, command):
+    rack = create_rack()
+    disk_path, copy_path = tmp_path / "disk.img", tmp_path / "copy.img"
+    subprocess.run(["mkfs.ext4", "-q", disk_path, "32M"], check=True, capture_output=True)
+    with (Registry(tmp_path / "registry", {"alice": "password"}) as registry,
+          mount_disk(disk_path) as mount_point):
+        rack.directory = mount_point / "rack"
+        rack.start_nodes(1, "32MiB")
+        image = registry.push_image("app", build_image([{"file": b"contents"}]))
+        rack.mount_image(image, auth_file=registry.write_auth_file("alice"))
+        subprocess.run(["sync", "--file-system", mount_point], check=True)
+        try:
+            assert encode_auth("alice", "password").encode() in read_database_bytes(rack)
+            rack.run_command(command, *([image] if command == "remove" else []))
+            # The file has what the file system has written so far.
+            shutil.copyfile(disk_path, copy_path)
+        finally:
+            rack.run_command("down")
+    with mount_disk(copy_path) as mount_point:
+        rack.directory = mount_point / "rack"
+        if command == "remove":
+            assert list_image_records(rack) == list_leases(rack, "tree") == []
+            assert encode_auth("alice", "password").encode() not in read_database_bytes(rack)
+        else:
+            assert not rack.directory.exists()

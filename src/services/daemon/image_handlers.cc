@@ -191,6 +191,7 @@ Result<Message> remove_image(LazyImageServices& lazy_services, const Message& re
     // Running containers and the owners of other references keep a tree attached.
     RACKPOOL_TRY(services->mounts->release({tenant, version.chain_id}, version.owner));
   }
+  RACKPOOL_TRY(services->store->sync_removals());
   return Message::object();
 }
 

@@ -86,11 +86,20 @@ Result<ImageServices*> LazyImageServices::open_services() {
     mount::mark_lost_overlays(directory);
     has_lost_overlays = true;
   };
+  const auto mark_unrecorded_overlays = [directory = layout_.get_snapshots_directory(),
+                                         &has_lost_overlays = services->has_lost_overlays](
+                                            const std::set<std::uint64_t>& tree_numbers) {
+    const std::size_t overlay_count = mount::mark_overlays_of_other_trees(directory, tree_numbers);
+    if (overlay_count == 0) return;
+    spdlog::error("the mounts of {} containers or image volumes have no record", overlay_count);
+    has_lost_overlays = true;
+  };
   const mount::MountOptions mount_options{
       .directory = layout_.get_mount_directory(),
       .idle_timeout = settings_.mount_idle_timeout,
       .on_lost_mount = kill_containers,
       .on_removed_mount = mark_overlays,
+      .on_loaded_trees = mark_unrecorded_overlays,
       .dax_layers = services->dax_layers.get(),
       .pool_path = pool_path,
       .has_network_latency = settings_.transport == Transport::tcp};

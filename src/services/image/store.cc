@@ -212,6 +212,14 @@ bool Store::has_damaged_leases() const { return state_->context.catalog.has_dama
 
 Status Store::sync_records() { return state_->context.catalog.sync_records(); }
 
+Status Store::sync_removals() {
+  state_->collector.delete_unused_files();
+  RACKPOOL_TRY(sync_records());
+  // It needs disk space. The maintenance repeats it after a failure.
+  std::ignore = state_->context.catalog.purge_credentials();
+  return {};
+}
+
 const StoreOptions& Store::get_options() const { return state_->context.options; }
 
 StoreCounters Store::get_counters() const {

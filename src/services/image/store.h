@@ -126,6 +126,9 @@ class Store {
   [[nodiscard]] LeaseTable& get_leases() const;
   [[nodiscard]] bool has_damaged_leases() const;
   [[nodiscard]] Status sync_records();
+  // Deletes the records that no lease needs any more, with their credentials, and makes all
+  // removals so far survive a power loss.
+  [[nodiscard]] Status sync_removals();
 
   [[nodiscard]] const StoreOptions& get_options() const;
   [[nodiscard]] StoreCounters get_counters() const;

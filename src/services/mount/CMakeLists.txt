@@ -8,7 +8,8 @@ pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET GLOBAL fuse3)
 set(client_sources containerd_containers.cc dax/alias_flush.cc dax/pool_loss_monitor.cc
                    layers/device_mapper.cc fuse/keeper.cc layers/id_mapping.cc
                    layers/layer_mounts.cc layers/mount_namespaces.cc layers/process_mounts.cc
-                   layers/metadata_device.cc prefetch/path_lookup.cc prefetch/prefetch_process.cc)
+                   layers/metadata_device.cc layers/mount_table.cc prefetch/path_lookup.cc
+                   prefetch/prefetch_process.cc)
 add_library(rackpool_mount_client STATIC ${client_sources})
 target_link_libraries(rackpool_mount_client PUBLIC rackpool_support
                       PRIVATE nlohmann_json::nlohmann_json)

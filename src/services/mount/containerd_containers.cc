@@ -13,6 +13,7 @@
 
 #include "core/base/file_descriptor.h"
 #include "services/mount/layers/mount_namespaces.h"
+#include "services/mount/layers/mount_table.h"
 #include "services/mount/layers/process_mounts.h"
 #include "services/support/files.h"
 
@@ -211,6 +212,17 @@ std::size_t kill_containerd_containers(const ContainerSelection& selection) {
 void mark_lost_overlays(const fs::path& snapshots_directory) {
   for (const MountEntry& overlay : list_pool_overlays(snapshots_directory))
     ::chmod(get_mark_path(overlay).c_str(), S_ISVTX);
+}
+
+std::size_t mark_overlays_of_other_trees(const fs::path& snapshots_directory,
+                                         const std::set<std::uint64_t>& tree_numbers) {
+  std::size_t marked_count = 0;
+  for (const MountEntry& overlay : list_pool_overlays(snapshots_directory)) {
+    const std::uint64_t number = get_tree_number(overlay);
+    if (number != 0 && !tree_numbers.contains(number))
+      marked_count += ::chmod(get_mark_path(overlay).c_str(), S_ISVTX) == 0 ? 1 : 0;
+  }
+  return marked_count;
 }
 
 std::optional<std::size_t> kill_marked_containers(const fs::path& snapshots_directory) {

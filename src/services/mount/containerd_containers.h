@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <vector>
 
 namespace rackpool::mount {
@@ -26,6 +27,9 @@ std::size_t kill_containerd_containers(const ContainerSelection& selection);
 // Marks the snapshots' overlays that have a pool layer, since a container that is starting has no
 // process yet. A mark outlasts this process, but not its overlay.
 void mark_lost_overlays(const std::filesystem::path& snapshots_directory);
+// Marks only the overlays of trees other than `tree_numbers`, and returns their number.
+std::size_t mark_overlays_of_other_trees(const std::filesystem::path& snapshots_directory,
+                                         const std::set<std::uint64_t>& tree_numbers);
 // Kills the containers on marked overlays. Returns their number, or nullopt if no overlay is
 // marked.
 std::optional<std::size_t> kill_marked_containers(const std::filesystem::path& snapshots_directory);

@@ -35,6 +35,9 @@ struct MountOptions {
   std::function<void()> on_lost_mount = [] {};
   // Called after that, when no new overlay can get a lost layer and none has a new layer yet.
   std::function<void()> on_removed_mount = [] {};
+  // Called by `open` with the numbers of the trees that have a record. Any container of another
+  // tree has lost its files.
+  std::function<void(const std::set<std::uint64_t>&)> on_loaded_trees = [](const auto&) {};
   // If not null, it provides the layers that it can, and must outlive the server.
   DaxLayers* dax_layers = nullptr;
   // If this absolute path names a DAX device, the keeper runs a PoolLossMonitor for it.

@@ -63,6 +63,9 @@ Status MountServer::State::restore_trees() {
   if (::access(options.directory.c_str(), F_OK) != 0 && errno == ENOENT)
     return remove_tree_leases(leases);
   trees.load_trees();
+  std::set<std::uint64_t> tree_numbers;
+  for (const auto& [id, entry] : trees.get_entries()) tree_numbers.insert(id.number);
+  options.on_loaded_trees(tree_numbers);
   // Requests that were in flight name layers by number, so these trees are served before the mount
   // is resumed. The others need new numbers, which only the mount can allocate.
   std::map<TreeId, image::Chain> chains = open_chains(store, trees, clock);

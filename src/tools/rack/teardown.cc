@@ -1,4 +1,5 @@
 #include "tools/rack/teardown.h"
+#include "services/support/file_replacement.h"
 
 #include <fcntl.h>
 
@@ -207,6 +208,12 @@ Result<bool> stop_rack(const daemon::RackLayout& rack, const StopOptions& option
   }
   if (!options.kills_containerd_containers) RACKPOOL_TRY(check_no_containerd_containers(rack));
   RACKPOOL_TRY(stop_locked_rack(rack, *lock, options));
+  // The last change was in one of these two directories, and the journal orders the earlier ones.
+  if (::access(rack.get_nodes_directory().c_str(), F_OK) == 0) {
+    RACKPOOL_TRY(sync_file(rack.get_nodes_directory()));
+  } else if (::fsync(lock->get()) != 0) {
+    return make_system_error("cannot synchronise " + rack.directory.native());
+  }
   return true;
 }
 

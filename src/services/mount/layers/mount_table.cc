@@ -4,7 +4,6 @@
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
-#include "services/mount/layers/process_mounts.h"
 
 namespace rackpool::mount {
 namespace {
@@ -39,10 +38,13 @@ ContainerRoot ContainerRootCache::find_root(pid_t thread_id) {
     if (const auto entry = roots_.find(thread_id); entry != roots_.end()) return entry->second;
   }
   const MountEntry mount = read_root_mount(concatenate("/proc/", thread_id));
-  const ContainerRoot root{parse_tree_number(get_bottom_layer(mount)),
-                           std::hash<std::string>()(mount.options)};
+  const ContainerRoot root{get_tree_number(mount), std::hash<std::string>()(mount.options)};
   const std::scoped_lock lock(mutex_);
   return roots_[thread_id] = root;
+}
+
+std::uint64_t get_tree_number(const MountEntry& overlay) {
+  return parse_tree_number(get_bottom_layer(overlay));
 }
 
 std::set<std::uint64_t> list_overlaid_trees(const fs::path& directory) {

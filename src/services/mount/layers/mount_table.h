@@ -12,6 +12,8 @@
 #include "core/base/runtime.h"
 #include "services/mount/layers/mount_layout.h"
 
+#include "services/mount/layers/process_mounts.h"
+
 namespace rackpool::mount {
 
 // The overlay that is a thread's root.
@@ -32,6 +34,9 @@ class ContainerRootCache {
   std::unordered_map<pid_t, ContainerRoot> roots_;
   TimePoint expiry_time_;
 };
+
+// Returns the number of the tree whose marker is the bottom layer of `overlay`, or zero.
+[[nodiscard]] std::uint64_t get_tree_number(const MountEntry& overlay);
 
 // Returns the trees of MountOptions::directory that containerd has an overlay of, in this mount
 // namespace.
