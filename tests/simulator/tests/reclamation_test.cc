@@ -588,6 +588,24 @@ TEST(Regression, APageInsertRetriesOutsideAnyReadSection) {
   });
 }
 
+// A ticker that has just joined counts epochs, so random runs rarely need a backup scan.
+TEST(Regression, ABackupScanFollowsAnExpiryWithinHalfOfTheSlack) {
+  expect_detection("skip_backup_scan", {}, [](Scenario& scenario) {
+    scenario.run_client(1, [&](Client&, Member& member) {
+      const LeaseTiming timing(member.layout.parameters, /*has_network_latency=*/false);
+      BackupScanTimer timer(member.port, member.layout, timing, member.runtime);
+      const auto try_claim_scan = [&](Duration time) {
+        return timer.try_claim_scan(/*safe_epoch=*/Epoch{10}, /*deadline_epoch=*/Epoch{11},
+                                    member.port.load_word(member.layout.backup_scan_count),
+                                    TimePoint{} + time);
+      };
+      scenario.require_condition(!try_claim_scan(0ms), "a scan is due at once");
+      scenario.require_condition(try_claim_scan(member.layout.parameters.renew_deadline / 2),
+                                 "no scan is due half a deadline after an expiry");
+    });
+  });
+}
+
 TEST(Regression, ARejoinDoesNotRestartTheWholeDelayOfABackupScan) {
   expect_detection("restart_backup_scan_delay", {}, [](Scenario& scenario) {
     scenario.run_client(1, [&](Client&, Member& member) {
