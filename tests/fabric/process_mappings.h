@@ -12,6 +12,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/fabric/sanitizers.h"
 
 namespace rackpool {
 
@@ -39,6 +40,7 @@ inline std::vector<MappedArea> list_mapped_areas(const std::filesystem::path& pa
 // kernel stores the byte's own value, under the thread's page tables.
 inline int count_writable_addresses(const std::filesystem::path& path, std::uint64_t file_offset) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  [[maybe_unused]] const IgnoredRaceScope ignored_races;
   int count = 0;
   for (const MappedArea& area : list_mapped_areas(path)) {
     if (file_offset - area.file_offset >= area.end - area.begin) continue;

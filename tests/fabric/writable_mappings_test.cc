@@ -129,10 +129,10 @@ TEST_P(WritableMappingsTest, StrayStoresNeitherForgeNorRepeatNorChangeARequest) 
 }
 
 TEST_P(WritableMappingsTest, NodeThatOverwritesAllItsSharedMemoryDetachesNoOther) {
-  TestPort port(*fabric_, runtime_, 0, {.link_timeout = 10s});
-  const PoolOffset segment = port.claim_segment(0);
+  // The fork precedes this process's threads, because the thread sanitizer requires that.
   const ChildProcess offender([&] {
     const TestPort own_port(*pool_.open_pool().value(), runtime_, 1);
+    if (!wait_until([&] { return own_port.load_word(control_ + 2 * kLineBytes) == 1; })) return 1;
     own_port.fetch_add(control_ + kLineBytes, 1);
     std::mt19937_64 generator(1);
     for (const auto areas = list_shared_writable_areas(); !areas.empty();) {
@@ -145,6 +145,9 @@ TEST_P(WritableMappingsTest, NodeThatOverwritesAllItsSharedMemoryDetachesNoOther
     }
     return 1;
   });
+  TestPort port(*fabric_, runtime_, 0, {.link_timeout = 10s});
+  const PoolOffset segment = port.claim_segment(0);
+  port.fetch_add(control_ + 2 * kLineBytes, 1);
   ASSERT_TRUE(wait_until([&] { return port.load_word(control_ + kLineBytes) == 1; }));
   for (std::uint64_t count = 0; count < 100; ++count) {
     // Lets the executor fall asleep, so that each request needs its doorbell.
