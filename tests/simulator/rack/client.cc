@@ -164,6 +164,7 @@ bool Client::erase_value(KeyIndex key, std::optional<Version> expected) {
 bool Client::repair_index() {
   const Call call = begin_call("repair");
   std::vector<ValueChecker::PendingWrite> writes;
+  writes.reserve(world_.values.get_key_count());
   for (KeyIndex key = 0; key < world_.values.get_key_count(); ++key)
     writes.push_back(world_.values.begin_write(call, key, kNoValue, std::nullopt));
   const Result<std::uint64_t> erased_count = detail::Access::erase_damaged_slots(*session_);
