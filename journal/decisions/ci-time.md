@@ -52,6 +52,11 @@ load, which adds up to 636 s on 32 cores. But all four stages had run at twice t
 Each fuzzer runs as many inputs as took 30 processor-seconds. In 30 s of real time on the loaded machine they had run 507,044 (frame), 4,612 (layer),
 428 (pool) and 592,443 (table).
 
+## The first whole run
+
+With an almost cold cache, and other work on the machine (load 60 to 170), `.ci/run` took 1,903 s: 452 s of builds, 1,128 s for 5,385 tests and
+320 s of linters, of which clang-tidy took 309. The tests used 16,300 processor-seconds. That run does not show the time on an idle machine.
+
 ## containerd
 
 Debian's stable suite keeps 1.7.24. Version 2 is only in suites that delete old versions, so an exact pin would one day stop every new machine.
