@@ -14,12 +14,13 @@ container's writable layer, because it deleted every data directory without a re
 The database has its own count in the header field `application_id`. A table would add a page whose damage fails everything.
 The two synchronisations cannot overlap, or a power loss could leave the count ahead of an intact log.
 
-**Cost.** ext4 on a virtual disk at a load average of 130, alternating calls, in ms (minimum, median, maximum). A containerd
+**Cost.** ext4 on a virtual disk on a loaded machine, alternating calls, in ms (minimum, median, maximum). A containerd
 start has one `Prepare`; `rackpool run` waits for no synchronisation.
 
 | | 1745819 | Without the count | With it |
 |---|---|---|---|
-| `Prepare`, 80 calls | 2.3, 4.1, 35.9 | 2.1, 3.1, 24.8 | 2.5, 4.2, 57.1 |
+| 80 `Prepare` calls, load average 130 | 2.3, 4.1, 35.9 | 2.1, 3.1, 24.8 | 2.5, 4.2, 57.1 |
+| The same, load average 60 | 2.3, 4.4, 25.2 | 2.0, 2.8, 13.4 | 2.0, 3.4, 15.6 |
 
 **Refusing, not continuing.** A node that continued would forget mounts that containers use. The error names both remedies.
 If the operator accepts the loss, the node kills containerd's containers whose tree it no longer knows.

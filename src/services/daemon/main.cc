@@ -20,6 +20,7 @@
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/standard_descriptors.h"
+#include "core/base/units.h"
 #include "core/node/access.h"
 #include "services/daemon/client.h"
 #include "services/daemon/disk_reserve.h"
@@ -228,8 +229,10 @@ class Daemon {
         settings_.mount_idle_timeout, std::chrono::seconds(1), options.collection_interval);
     // gRPC's threads matter only if several nodes share a machine, as after `rackpool up --nodes`.
     const std::filesystem::directory_iterator nodes(layout_.directory.parent_path());
-    options.starts_lazily =
-        std::ranges::count_if(nodes, [](const auto& entry) { return entry.is_directory(); }) > 1;
+    const auto is_node_directory = [](const std::filesystem::directory_entry& entry) {
+      return parse_integer<std::uint32_t>(entry.path().filename().native()).has_value();
+    };
+    options.starts_lazily = std::ranges::count_if(nodes, is_node_directory) > 1;
     RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_snapshotter_socket()));
     snapshotter_.emplace(std::move(listener), layout_.get_snapshots_directory(), options, [this] {
       return image_services_.open_services().map([this](ImageServices* services) {
