@@ -178,7 +178,7 @@ Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request
 
 Result<Refetcher::TableCharge> Refetcher::charge_table(const std::string& tenant,
                                                        std::uint64_t size) {
-  const auto charge = std::make_shared<MemoryBudget::Charge>(table_budget_, tenant);
+  auto charge = std::make_shared<MemoryBudget::Charge>(table_budget_, tenant);
   const std::lock_guard lock(mutex_);
   // The budget never refuses a small table, so it alone would not limit their total.
   while (sum_table_bytes() + size > max_table_bytes_ && close_unused_fetcher()) {
