@@ -24,3 +24,7 @@ interrupt that the hypervisor delivers. Waiters that a round does not reach now 
 ticking while nodes above 760 got no answer, and it fenced those. With arrival order, the node that ticks waits as long as any other.
 
 **Wrong guess.** I first blamed the new executor's page faults. They were 5% of its samples.
+
+**The bound on wake-ups ruined a busy small rack.** The `tundra` replay on `file` fell to 0.36M of 19.6M lookups/s. A thread that had slept once stopped spinning, a round woke
+three of the 32, and the others waited for their timers. A data request now spins for 20 us and yields for 500 us whatever its history, which gave 11.4M and 12.9M. 1745819 gave
+9.7M in the same minute.

@@ -1,7 +1,8 @@
 #include "core/fabric/transport/ring/request_ring.h"
 
+#include <thread>
+
 #include "core/base/running_time.h"
-#include "core/fabric/transport/spin_policy.h"
 
 namespace rackpool::ring {
 namespace {
@@ -11,18 +12,18 @@ using namespace std::chrono_literals;
 // An executor that polls across hosts answers within this time, even if it yields or polls 1,000
 // ports. In a virtual machine, a sleep and its wake-up cost about half as much processor time.
 constexpr Duration kIncoherentSpinDuration = 150us;
-// On one host, a lease thread spins this long if the executor is awake. It has real-time priority,
-// so a longer spin could keep an executor without that priority from its core.
-constexpr Duration kLeaseSpinDuration = 20us;
+// On one host, a thread spins this long if the executor is awake. A lease thread has real-time
+// priority, so a longer spin could keep an executor without that priority from its core.
+constexpr Duration kCoherentSpinDuration = 20us;
+// Any other thread then yields this long. A sleeping one costs the executor a wake-up, which delays
+// the other responses until their threads sleep too.
+constexpr Duration kYieldDuration = 500us;
 // A response counts as late after this time, and again after each further interval.
 constexpr Duration kLateResponseInterval = 10ms;
 // A busy executor does not wake every waiter.
 constexpr Duration kMinSleepDuration = 1ms;
 // Thousands of polling threads must leave the processors to an executor that is starting.
 constexpr Duration kMaxSleepDuration = 50ms;
-
-// For the data rings of one host, where a sleeping thread is woken by its response.
-thread_local SpinPolicy data_spin_policy(100us, /*should_yield=*/false);
 
 }  // namespace
 
@@ -166,19 +167,20 @@ bool RequestRing::poll_completion(Ticket ticket) {
 }
 
 bool RequestRing::wait_for_completion(Ticket ticket) {
-  bool is_complete = false;
-  const auto poll = [&] { return is_complete = poll_completion(ticket); };
-  const auto sleep = [&] { is_complete = sleep_until_completion(ticket); };
-  if (options_.model.is_coherent() && id_.kind == RingKind::data) {
-    data_spin_policy.wait(poll, sleep);
-  } else {
-    Duration spin_duration = kIncoherentSpinDuration;
-    if (options_.model.is_coherent())
-      spin_duration = was_executor_sleeping_.load() ? Duration::zero() : kLeaseSpinDuration;
-    const TimePoint deadline = options_.runtime.get_time() + spin_duration;
-    while (!poll() && options_.runtime.get_time() < deadline) __builtin_ia32_pause();
-    if (!is_complete) sleep();
+  Duration spin_duration = kIncoherentSpinDuration;
+  Duration yield_duration{};
+  if (options_.model.is_coherent()) {
+    spin_duration = was_executor_sleeping_.load() ? Duration::zero() : kCoherentSpinDuration;
+    if (id_.kind == RingKind::data) yield_duration = kYieldDuration;
   }
+  const TimePoint spin_end = options_.runtime.get_time() + spin_duration;
+  bool is_complete = false;
+  while (!(is_complete = poll_completion(ticket))) {
+    const TimePoint now = options_.runtime.get_time();
+    if (now >= spin_end + yield_duration) break;
+    now < spin_end ? __builtin_ia32_pause() : std::this_thread::yield();
+  }
+  if (!is_complete) is_complete = sleep_until_completion(ticket);
   if (is_complete) return true;
   const std::scoped_lock lock(mutex_);
   is_closed_ = true;
