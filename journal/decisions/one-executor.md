@@ -45,3 +45,16 @@ restarts a destination (exempt, since it links nothing unsealed). The record is 
 - The static `libxxhash` lacks the dispatching functions, so long hashes use the project's own AVX2 and AVX-512 builds.
 
 **What machines with protection keys lose.** Their `file` puts were direct stores (0.6 in the probe), and are now two round trips (3.3).
+
+**The `tundra` replay,** 10 s, 32 nodes, on a quiet machine of 32 virtual cores without protection keys, alternately, three runs each. 19.6M lookups/s are offered, and a
+tenth as many updates.
+
+| Back end | Commit | M lookups/s | Busy cores | p99 of warm starts, ms |
+|---|---|---|---|---|
+| `file` | 1745819 | 7.1, 7.6, 8.3 | 13 | 187, 208, 277 |
+| `file` | 3408d57 | 9.4, 11.5, 11.3 | 28 | 174, 585, 522 |
+| `native` | 1745819 | 19.6, 19.6, 19.6 | 20 to 21 | 139, 111, 149 |
+| `native` | 3408d57 | 9.2, 9.4, 9.4 | 28 | 159, 350, 206 |
+
+`native` lost half of its rate. A put now makes two round trips on both back ends, and the waiting clients fill the cores. The executor was not profiled at this load. One request
+for a small put, and asynchronous puts, are not built yet.
