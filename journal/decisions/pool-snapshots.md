@@ -26,6 +26,13 @@ serve old values silently, or refuse to start until an operator ran `restore`. I
 A model-run test then found that an `export` from a stopped rack with a full disk deleted the only snapshot, and could not write the
 next. So from `down --keep-pool` until the next start, a session leaves the old snapshot, and the generation record makes it stale.
 
+That left two losses. After the last `leave` nothing retained the snapshot, so a command now retains it while it joins. Retaining it
+from `leave` on was rejected: a restarted node would run beside a stale snapshot. And the executor saves after its last node has
+exited, so an offline `import` exited with 0 although the save failed. Commands that write now wait for the save, as `leave` does.
+
+A user's pool whose executor was killed is still lost at logout. logind's `RemoveIPC` descends into every directory of `/dev/shm`,
+`/run/user/UID` is unmounted, and `/tmp` is not in memory on every system, so no other location is safe.
+
 ## Cost
 
 A stop writes the pool's non-zero parts to the rack directory. The pool process of a `tcp` or `native` rack does that before it

@@ -93,3 +93,21 @@ def test_removal_survives_power_loss(create_rack, tmp_path, command):
             assert encode_auth("alice", "password").encode() not in read_database_bytes(rack)
         else:
             assert not rack.directory.exists()
+
+
+def test_snapshot_removal_survives_power_loss(create_rack, tmp_path):
+    rack = create_rack()
+    disk_path, copy_path = tmp_path / "disk.img", tmp_path / "copy.img"
+    subprocess.run(["mkfs.ext4", "-q", disk_path, "64M"], check=True, capture_output=True)
+    with mount_disk(disk_path) as mount_point:
+        rack.directory = mount_point / "rack"
+        try:
+            rack.start_nodes(1, "16MiB").put_value("key", b"saved")
+            rack.run_command("down", "--keep-pool", reap_timeout=0)
+            assert (rack.directory / "nodes/pool.snapshot/pool").exists()
+            subprocess.run(["sync", "--file-system", mount_point], check=True)
+        finally:
+            rack.run_command("down", reap_timeout=0)
+        shutil.copyfile(disk_path, copy_path)
+    with mount_disk(copy_path) as mount_point:
+        assert not (mount_point / "rack/nodes/pool.snapshot").exists()

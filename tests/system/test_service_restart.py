@@ -118,22 +118,67 @@ def test_last_leave_saves_the_pool_or_fails(disk):
         rack.run_command("down", reap_timeout=0)
 
 
+OFFLINE_RACKS = pytest.mark.parametrize("transport, stop_command", [
+    ("file", "down --keep-pool --reap-timeout=0"), ("tcp", "down --keep-pool --reap-timeout=0"),
+    ("file", "leave")], ids=["file_down", "tcp_down", "file_leave"])
+
+
 @needs_root
-def test_application_on_a_stopped_rack_with_a_full_disk_destroys_no_snapshot(disk):
+@OFFLINE_RACKS
+def test_offline_write_saves_the_pool_or_fails(disk, transport, stop_command):
     rack = Rack(disk.mount_point / "rack")
     try:
-        rack.start_nodes(1, "64MiB").put_value("key", VALUES["key-0"])
-        rack.run_command("down", "--keep-pool", reap_timeout=0)
+        rack.start_nodes(1, "16MiB", transport=transport).put_value("key", VALUES["key-0"])
+        backup = rack.run_command("export", "-").stdout
+        rack.run_command(*stop_command.split())
         fill_file_system(disk.mount_point / "filler")
-        rack.run_command("list")
-        wait_until(lambda: not list_executors(rack))
-        reboot_machine(rack)
+        for command in (["import", "-"], ["repair"], ["erase", "--all"]):
+            result = rack.run_command(*command, input=backup, check=False)
+            assert result.returncode == EXIT_OTHER and "stays only in memory" in result.stderr
         (disk.mount_point / "filler").unlink()
-        rack.expect_error(EXIT_CORRUPT, "is stale", "up")
-        rack.run_command("restore", rack.directory / "nodes/pool.snapshot/pool")
-        assert rack.start_nodes(1, "64MiB").get_value("key") == VALUES["key-0"]
+        rack.run_command("import", "-", input=backup, tenant="other")
+        reboot_machine(rack)
+        rack.run_command("down", "--keep-pool", reap_timeout=0)
+        rack.start_nodes(1, "16MiB", transport=transport)
+        assert rack.get_value("key", tenant="other") == VALUES["key-0"]
+        assert rack.run_command("list").stdout == b""
     finally:
         rack.run_command("down", reap_timeout=0)
+
+
+@needs_root
+@OFFLINE_RACKS
+def test_offline_read_with_a_full_disk_destroys_no_snapshot(disk, transport, stop_command):
+    rack = Rack(disk.mount_point / "rack")
+    snapshot_path = rack.directory / "nodes/pool.snapshot/pool"
+    try:
+        rack.start_nodes(1, "16MiB", transport=transport).put_value("key", VALUES["key-0"])
+        rack.run_command(*stop_command.split())
+        # As if another program took the space, deleting the snapshot frees none.
+        (disk.mount_point / "link").hardlink_to(snapshot_path)
+        fill_file_system(disk.mount_point / "filler")
+        for command in ("check", "status", "list", "export -", "tenants", "check"):
+            rack.run_command(*command.split(), check=command in ("list", "export -", "check"))
+            wait_until(lambda: not list_executors(rack))
+            assert snapshot_path.exists(), command
+        reboot_machine(rack)
+        (disk.mount_point / "filler").unlink()
+        rack.run_command("down", "--keep-pool", reap_timeout=0)
+        rack.expect_error(EXIT_CORRUPT, "is stale", "up")
+        rack.run_command("restore", snapshot_path)
+        assert rack.start_nodes(1, "16MiB", transport=transport).get_value("key") == VALUES["key-0"]
+    finally:
+        rack.run_command("down", reap_timeout=0)
+
+
+@needs_root
+def test_restarted_node_deletes_the_snapshot_of_an_offline_write(make_rack):
+    rack = make_rack(1, "16MiB", transport="file")
+    rack.run_command("leave")
+    rack.run_command("erase", "--all")
+    assert (rack.directory / "nodes/pool.snapshot/pool").exists()
+    rack.inject_fault("restart", 0)
+    assert not (rack.directory / "nodes/pool.snapshot/pool").exists()
 
 
 def test_single_machine_service_restarts_after_a_failure():

@@ -192,12 +192,15 @@ class BackupCommand : public Command {
     if (has_all_tenants_ && options.has_explicit_tenant) {
       return make_error(ErrorCode::invalid_argument, "give --tenant or --all-tenants, not both");
     }
-    RACKPOOL_ASSIGN(node, settings_.join_rack(options));
-    RACKPOOL_TRY(transfer_values(node, options));
+    const auto transfer = [&](Node& node) { return transfer_values(node, options); };
+    RACKPOOL_TRY(is_read_only() ? settings_.join_rack(options).and_then(
+                                      [&](InterruptibleNode&& node) { return transfer(node); })
+                                : settings_.modify_pool(options, transfer));
     return 0;
   }
 
  protected:
+  [[nodiscard]] virtual bool is_read_only() const { return false; }
   [[nodiscard]] virtual Status transfer_values(Node& node, const GlobalOptions& options) = 0;
 
   std::string path_;
@@ -208,6 +211,8 @@ class BackupCommand : public Command {
 };
 
 class ExportCommand : public BackupCommand {
+  [[nodiscard]] bool is_read_only() const override { return true; }
+
   [[nodiscard]] bool should_discard_messages() const override {
     const std::string path = concatenate("/proc/self/fd/", STDERR_FILENO);
     std::error_code ignored;

@@ -4,7 +4,6 @@
 
 #include "core/base/units.h"
 #include "core/fabric/transport/tcp/credentials.h"
-#include "core/pool/stored_pool.h"
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"
 #include "tools/cli/settings_options.h"
@@ -135,10 +134,7 @@ class LeaveCommand : public Command {
     const daemon::RackLayout rack{options.rack_directory};
     RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
     RACKPOOL_TRY(rack::stop_node(rack, options.node_id));
-    // The executor may have failed to write the pool to a disk, or may still be doing that.
-    RACKPOOL_TRY(end_interrupted_session(rack.directory / "pool"));
-    const Result<FileDescriptor> lock = rack::lock_rack(rack);
-    RACKPOOL_TRY(lock.and_then([&](const FileDescriptor&) { return rack::save_kept_pool(rack); }));
+    RACKPOOL_TRY(rack::persist_unused_pool(rack));
     return 0;
   }
 };

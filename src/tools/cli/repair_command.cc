@@ -18,10 +18,13 @@ class RepairCommand : public Command {
   }
 
   Result<int> run_command(const GlobalOptions& options) override {
-    RACKPOOL_ASSIGN(node, settings_.join_rack(options));
-    RACKPOOL_ASSIGN(session, static_cast<Node&>(node).open_session());
-    RACKPOOL_ASSIGN(erased_count, detail::Access::erase_damaged_slots(session));
-    std::cout << "Erased " << erased_count << " damaged index slots\n";
+    const auto erase_slots = [](Node& node) -> Status {
+      RACKPOOL_ASSIGN(session, node.open_session());
+      RACKPOOL_ASSIGN(erased_count, detail::Access::erase_damaged_slots(session));
+      std::cout << "Erased " << erased_count << " damaged index slots\n";
+      return {};
+    };
+    RACKPOOL_TRY(settings_.modify_pool(options, erase_slots));
     return 0;
   }
 

@@ -1,6 +1,11 @@
 #include "tools/cli/settings_options.h"
 
+#include <algorithm>
+
+#include "core/base/checked_optional.h"
 #include "core/node/access.h"
+#include "tools/rack/kept_pool.h"
+#include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
 
 namespace rackpool::cli {
@@ -22,6 +27,16 @@ Result<Handle> open_pool(const SettingsOptions& settings_options, const GlobalOp
   return make_error(ErrorCode::unavailable,
                     concatenate("no rack is up in ", options.rack_directory.native(), " (",
                                 handle.error().describe(), ")"));
+}
+
+// Whether no process of the rack will stop its pool later. A killed pool process has a successor.
+bool is_rack_offline(const daemon::RackLayout& rack) {
+  const auto is_running = [&](NodeId node_id) {
+    return rack::find_process_id(rack.get_node(node_id)).has_value();
+  };
+  return rack::is_stopped_rack(rack) ||
+         (rack::has_rack_files(rack) && !rack::has_pool_process(rack) &&
+          std::ranges::none_of(rack::list_local_nodes(rack), is_running));
 }
 
 }  // namespace
@@ -68,11 +83,28 @@ Result<Inspector> SettingsOptions::open_inspector(const GlobalOptions& options) 
 
 Result<InterruptibleNode> SettingsOptions::join_rack(const GlobalOptions& options) const {
   return InterruptibleNode::join([&] {
-    return open_pool<Node>(
-        *this, options,
-        [](const PoolLocation& location) { return Node::join({.location = location}); },
-        detail::Access::join_pool_file);
+    std::optional<Node> node;
+    const Status status = rack::join_with_retained_snapshot({options.rack_directory}, [&] {
+      return open_pool<Node>(
+                 *this, options,
+                 [](const PoolLocation& location) { return Node::join({.location = location}); },
+                 detail::Access::join_pool_file)
+          .map([&](Node joined_node) { node = std::move(joined_node); });
+    });
+    return status.map([&] { return std::move(get_checked(node)); });
   });
+}
+
+Status SettingsOptions::modify_pool(const GlobalOptions& options,
+                                    const std::function<Status(Node&)>& write_values) const {
+  RACKPOOL_ASSIGN(settings, load_settings());
+  {
+    RACKPOOL_ASSIGN(node, join_rack(options));
+    RACKPOOL_TRY(write_values(node));
+  }
+  const daemon::RackLayout rack{options.rack_directory};
+  return settings.pool_address.empty() && is_rack_offline(rack) ? rack::persist_unused_pool(rack)
+                                                                : Status{};
 }
 
 }  // namespace rackpool::cli

@@ -17,8 +17,12 @@ class SettingsOptions {
   [[nodiscard]] const std::string& get_settings_file() const { return settings_file_; }
   // Connects to the pool that --pool-address names, or else to the rack's pool.
   [[nodiscard]] Result<Inspector> open_inspector(const GlobalOptions& options) const;
-  // Joins that pool as an application.
+  // Joins that pool as an application, for a command that only reads.
   [[nodiscard]] Result<InterruptibleNode> join_rack(const GlobalOptions& options) const;
+  // Joins that pool, calls `write_values` and leaves. If that stops the pool, it fails unless the
+  // pool has been written to a disk.
+  [[nodiscard]] Status modify_pool(const GlobalOptions& options,
+                                   const std::function<Status(Node&)>& write_values) const;
 
  private:
   std::string settings_file_;

@@ -74,13 +74,14 @@ class EraseCommand : public KeyCommand {
 
  private:
   static Result<int> erase_all_values(const GlobalOptions& options) {
-    RACKPOOL_ASSIGN(node, SettingsOptions().join_rack(options));
-    RACKPOOL_TRY(run_parallel_sessions(node, [&](SessionThread& thread) {
+    const auto erase_part = [&](SessionThread& thread) {
       return thread.scan_part({.tenant = options.tenant}, [&](const ScanEntry& entry) {
         const Status status = thread.session.erase(entry.key);
         return has_error(status, ErrorCode::not_found) ? Status() : status;
       });
-    }));
+    };
+    RACKPOOL_TRY(SettingsOptions().modify_pool(
+        options, [&](Node& node) { return run_parallel_sessions(node, erase_part); }));
     return 0;
   }
 

@@ -34,6 +34,12 @@ FileDescriptor lock_snapshot_directory(const RackLayout& rack) {
   return directory;
 }
 
+// Sets errno on failure, to EEXIST if the snapshot is already retained.
+bool create_retention_marker(const RackLayout& rack) {
+  return ::mknod((get_snapshot_directory(rack) / kRetentionMarkerName).c_str(), S_IFREG | 0600,
+                 0) == 0;
+}
+
 // Release 0.2.0 moved a stopped pool to this file, and made the link `pool` name it.
 constexpr const char* kMovedPoolPath = "nodes/pool.kept";
 
@@ -97,13 +103,33 @@ Status save_kept_pool(const RackLayout& rack) {
   if (!migrate_pool(link)) return {};
   const Status status =
       enable_pool_snapshots(rack).and_then([&] { return save_pool_snapshot(link); });
-  if (status && is_stopped_rack(rack))
-    ::mknod((get_snapshot_directory(rack) / kRetentionMarkerName).c_str(), S_IFREG | 0600, 0);
+  if (status && is_stopped_rack(rack)) create_retention_marker(rack);
   if (status) return {};
   return make_error(
       status.error().code,
       concatenate("the pool stays only in memory, where a reboot or a logout deletes ",
                   "it: ", status.error().message));
+}
+
+Status persist_unused_pool(const RackLayout& rack) {
+  RACKPOOL_TRY(end_interrupted_session(rack.directory / "pool"));
+  return lock_rack(rack).and_then([&](const FileDescriptor&) { return save_kept_pool(rack); });
+}
+
+Status join_with_retained_snapshot(const RackLayout& rack,
+                                   const std::function<Status()>& join_pool) {
+  const fs::path snapshot_path = get_snapshot_directory(rack) / kSnapshotName;
+  if (::access(snapshot_path.c_str(), F_OK) != 0) return join_pool();
+  const Result<FileDescriptor> lock = lock_rack(rack);
+  RACKPOOL_TRY(lock);
+  const bool is_new_marker = create_retention_marker(rack);
+  // The other errors mean that the marker exists, or that the session cannot delete the snapshot.
+  if (!is_new_marker && (errno == ENOSPC || errno == EDQUOT))
+    return make_system_error(concatenate("cannot retain ", snapshot_path));
+  Status status = join_pool();
+  // A session reads the marker only at its start, and a restarted node must delete the snapshot.
+  if (is_new_marker) end_snapshot_retention(rack);
+  return status;
 }
 
 void end_snapshot_retention(const RackLayout& rack) {

@@ -1,7 +1,9 @@
 // The snapshot that keeps a rack's pool in memory across a reboot or a logout. The pool's executor
-// saves it when it stops; see core/fabric/pool_file/pool_snapshot.h. All functions need the rack's
-// lock.
+// saves it when it stops; see core/fabric/pool_file/pool_snapshot.h. A function needs the rack's
+// lock unless it takes that lock.
 #pragma once
+
+#include <functional>
 
 #include "rackpool/result.h"
 #include "services/daemon/layout.h"
@@ -13,6 +15,13 @@ namespace rackpool::rack {
 [[nodiscard]] Status enable_pool_snapshots(const daemon::RackLayout& rack);
 // Saves the snapshot of such a pool, unless it exists or the pool is in use.
 [[nodiscard]] Status save_kept_pool(const daemon::RackLayout& rack);
+// Takes the rack's lock. Waits until the executor of an unused pool has written it to a disk, and
+// fails if that write fails again when repeated. Does nothing to a pool that is in use.
+[[nodiscard]] Status persist_unused_pool(const daemon::RackLayout& rack);
+// Takes the rack's lock if a snapshot exists. A session that `join_pool` begins keeps that
+// snapshot, also if the rack's nodes have left without `down --keep-pool`.
+[[nodiscard]] Status join_with_retained_snapshot(const daemon::RackLayout& rack,
+                                                 const std::function<Status()>& join_pool);
 // A stopped rack's snapshot is retained, so an application's session does not delete it. If that
 // session's own save fails, a start after a reboot refuses the older one until it is restored.
 void end_snapshot_retention(const daemon::RackLayout& rack);
