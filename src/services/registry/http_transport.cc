@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
@@ -256,7 +257,7 @@ HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& 
   if (exchange.socket_error_number != 0 && code == CURLE_COULDNT_CONNECT) {
     return fail(
         TransportFailure::unreachable,
-        "cannot create a socket: " + std::generic_category().message(exchange.socket_error_number));
+        concatenate("cannot create a socket: ", ::strerrordesc_np(exchange.socket_error_number)));
   }
   // A proxy that does not open a tunnel has made no connection to the server.
   long tunnel_status = 0;
