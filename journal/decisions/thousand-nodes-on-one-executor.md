@@ -28,3 +28,6 @@ ticking while nodes above 760 got no answer, and it fenced those. With arrival o
 **The bound on wake-ups ruined a busy small rack.** The `tundra` replay on `file` fell to 0.36M of 19.6M lookups/s. A thread that had slept once stopped spinning, a round woke
 three of the 32, and the others waited for their timers. A data request now spins for 20 us and yields for 500 us whatever its history, which gave 11.4M and 12.9M. 1745819 gave
 9.7M in the same minute.
+
+**One failure is unexplained.** In one whole run of the tests, 121 healthy nodes were fenced in open read sections while the nodes joined, with ticks 100 ms apart. That run had 12%
+of steal time and used 488 processor-seconds. Five runs of its seed on the idle machine passed, with at most 2% and about 130, one of them with 66 GB of memory filled.

@@ -40,7 +40,7 @@ class CleaningReserveTest : public RackFixture {
       });
       return victims_.size() == victim_count;
     }));
-    std::vector<SegmentState> sample = table.load_sample(0);
+    SegmentSample sample = table.load_sample(0);
     for (std::size_t count = victim_count + free_count; count < segment_count; ++count)
       ASSERT_TRUE(table.open_segment(sample, kValueLabel, kLargeSegmentBytes, true));
   }
@@ -98,7 +98,7 @@ class CleaningReserveTest : public RackFixture {
 
   std::vector<Node> nodes_;
   std::vector<Session> sessions_;
-  std::vector<SegmentState> victims_;
+  SegmentSample victims_;
   DestinationClaims claims_;
   std::unique_ptr<SegmentCleaner> cleaner_;
 };

@@ -73,7 +73,7 @@ TEST_F(EvictionTest, ScanOfThreePoolsLeavesTheHotSet) {
 // The segments of a quarantined node stay open until its host confirms that it cannot write.
 TEST_F(EvictionTest, OpenSegmentsOfAnotherNodeDoNotBlockEviction) {
   SegmentTable& table = detail::Access::get_state(sessions_[0]).get_member().segments;
-  std::vector<SegmentState> sample = table.load_sample(0);
+  SegmentSample sample = table.load_sample(0);
   for (std::size_t count = 0; count < sample.size() * 5 / 8; ++count)
     ASSERT_TRUE(table.open_segment(sample, get_label(ObjectKind::page), 1, true));
   CountingSource("scan", kPoolBytes / 2).read_all(sessions_[1]);

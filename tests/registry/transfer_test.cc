@@ -26,6 +26,9 @@ TEST_F(TransferTest, ReadsRangesOverOneConnection) {
 TEST_F(TransferTest, NamesTheCauseIfNoSocketCanBeCreated) {
   MockServer server(get_blob_handler());
   ASSERT_THAT(read_blob(MockServer(get_blob_handler()).get_host()), IsOk());
+  // The sanitizer needs a descriptor to check each type of a virtual call for the first time.
+  const std::string closed_host = MockServer(get_blob_handler()).get_host();
+  ASSERT_THAT(read_blob(closed_host), FailsWith(ErrorCode::io_error));
   rlimit limit{};
   ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
   const rlimit zero_limit{0, limit.rlim_max};

@@ -75,8 +75,9 @@ SegmentState SegmentTable::load_state(SegmentId id) {
   return state;
 }
 
-std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_t> groups) {
-  std::vector<PoolOffset> lines;
+SegmentSample SegmentTable::load_groups(std::span<const std::uint64_t> groups,
+                                        std::pmr::memory_resource* memory) {
+  std::pmr::vector<PoolOffset> lines(memory);
   const PinTable pin_table(port_, layout_);
   const std::uint64_t plane_count = layout_.parameters.pin_plane_count;
   for (const std::uint64_t group : groups) {
@@ -89,12 +90,12 @@ std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_
     for (std::uint64_t plane = 0; plane < plane_count; ++plane)
       lines.push_back(pin_table.get_word_offset(plane, first));
   }
-  std::vector<std::uint64_t> words(lines.size() * kWordsPerLine);
+  std::pmr::vector<std::uint64_t> words(lines.size() * kWordsPerLine, memory);
   port_.load_word_lines(lines, words);
 
-  std::vector<SegmentState> states;
+  SegmentSample states(memory);
   states.reserve(groups.size() * kWordsPerLine);
-  std::vector<std::optional<std::uint64_t>> pinning_nodes(plane_count);
+  std::pmr::vector<std::optional<std::uint64_t>> pinning_nodes(plane_count, memory);
   const std::uint64_t* permissions = words.data();
   for (const std::uint64_t group : groups) {
     const std::uint64_t* segment_words = permissions + kWordsPerLine;
@@ -121,15 +122,16 @@ std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_
   return states;
 }
 
-std::vector<SegmentState> SegmentTable::load_sample(std::uint64_t seed) {
+SegmentSample SegmentTable::load_sample(std::uint64_t seed, std::pmr::memory_resource* memory) {
   const std::uint64_t group_count = (layout_.geometry.segment_count - 1) / kWordsPerLine + 1;
-  std::vector<std::uint64_t> groups(std::min(group_count, kSampleSize / kWordsPerLine));
+  std::pmr::vector<std::uint64_t> groups(std::min(group_count, kSampleSize / kWordsPerLine),
+                                         memory);
   for (std::size_t index = 0; index < groups.size(); ++index) {
     const std::uint64_t begin = index * group_count / groups.size();
     const std::uint64_t end = (index + 1) * group_count / groups.size();
     groups[index] = begin + reduce_to_range(mix_bits(seed + index), end - begin);
   }
-  return load_groups(groups);
+  return load_groups(groups, memory);
 }
 
 void SegmentTable::visit_all(const std::function<void(const SegmentState&)>& visit) {
@@ -138,7 +140,8 @@ void SegmentTable::visit_all(const std::function<void(const SegmentState&)>& vis
   for (std::uint64_t first = 0; first < group_count; first += kBatchSize) {
     std::vector<std::uint64_t> groups(std::min(kBatchSize, group_count - first));
     std::iota(groups.begin(), groups.end(), first);
-    for (const SegmentState& state : load_groups(groups)) visit(state);
+    for (const SegmentState& state : load_groups(groups, std::pmr::get_default_resource()))
+      visit(state);
   }
 }
 

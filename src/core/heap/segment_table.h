@@ -16,6 +16,8 @@
 
 namespace rackpool {
 
+using SegmentSample = std::pmr::vector<SegmentState>;
+
 // Bytes of a segment that hold no linked object any more, or never did.
 struct Garbage {
   SegmentId segment;
@@ -39,7 +41,8 @@ class SegmentTable {
   [[nodiscard]] std::vector<Segment> load_owned();
   [[nodiscard]] SegmentState load_state(SegmentId id);
   // Returns segments that are spread evenly over the pool, and depend on `seed` alone.
-  [[nodiscard]] std::vector<SegmentState> load_sample(std::uint64_t seed);
+  [[nodiscard]] SegmentSample load_sample(
+      std::uint64_t seed, std::pmr::memory_resource* memory = std::pmr::get_default_resource());
   // Reads every segment's words, which no periodic or per-allocation step may do.
   void visit_all(const std::function<void(const SegmentState&)>& visit);
 
@@ -102,7 +105,8 @@ class SegmentTable {
 
  private:
   // Returns the segments of each of `groups`. A group is one line of permission words.
-  std::vector<SegmentState> load_groups(std::span<const std::uint64_t> groups);
+  SegmentSample load_groups(std::span<const std::uint64_t> groups,
+                            std::pmr::memory_resource* memory);
   std::optional<Segment> claim_free(std::span<SegmentState> sample, std::uint8_t label);
   std::optional<Segment> reopen_any(std::span<SegmentState> sample, std::uint8_t label,
                                     std::uint64_t min_tail_bytes);

@@ -198,7 +198,9 @@ bool Allocator::repeats_refusal(ObjectKind kind, Shortage shortage) {
 
 tl::unexpected<Error> Allocator::refuse_over_quota(std::string_view tenant,
                                                    std::uint64_t block_bytes) {
-  is_fragmented_ = estimate_space(runtime_.get_random()).is_fragmented(block_bytes);
+  // In a read section, malloc could wait for a lock that a starved thread holds.
+  is_fragmented_ = SpaceEstimate(layout_, table_, runtime_.get_random(), get_thread_arena())
+                       .is_fragmented(block_bytes);
   if (!port_.is_attached()) return make_fenced_error(port_.get_incarnation());
   return refuse_allocation(
       block_bytes, concatenate("the pool is full for tenant '", tenant, "', whose quota is ",

@@ -106,7 +106,8 @@ TenantAccounts::Decision TenantAccounts::charge_table(TenantAccount& account, st
   const auto decide_charge = [&](const TenantUsage& total) {
     if (limit.get_headroom_bytes(layout_, total, tail_bytes) < 0 &&
         !std::exchange(is_limit_exact, true))
-      limit = ByteLimit::from_estimate(layout_, {layout_, segments_, runtime_.get_random()});
+      limit = ByteLimit::from_estimate(
+          layout_, {layout_, segments_, runtime_.get_random(), get_thread_arena()});
     const std::int64_t headroom_bytes = limit.get_headroom_bytes(layout_, total, tail_bytes);
     if (headroom_bytes >= 0) return Decision::admitted;
     return headroom_bytes + total.pending_bytes >= bytes ? Decision::contended : Decision::refused;

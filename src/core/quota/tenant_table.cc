@@ -29,7 +29,7 @@ TenantTable::Entry decode_entry(PoolOffset offset, const std::uint64_t* words) {
 
 // Appends one operation for each field. It is a load if the field's addend is zero.
 void append_additions(PoolOffset entry, const TenantUsage& addend,
-                      std::vector<WordOperation>& operations) {
+                      ArenaVector<WordOperation>& operations) {
   for (std::size_t index = 1; const auto field : TenantUsage::kFields) {
     operations.push_back({addend.*field == 0 ? Kind::load : Kind::fetch_add,
                           entry + index++ * kWordBytes, encode_change(addend.*field)});
@@ -38,15 +38,15 @@ void append_additions(PoolOffset entry, const TenantUsage& addend,
 
 }  // namespace
 
-std::vector<TenantTable::Entry> TenantTable::load_buckets(std::span<const std::uint64_t> buckets) {
-  std::vector<PoolOffset> lines;
+ArenaVector<TenantTable::Entry> TenantTable::load_buckets(std::span<const std::uint64_t> buckets) {
+  ArenaVector<PoolOffset> lines;
   for (const std::uint64_t bucket : buckets) {
     for (std::uint64_t index = 0; index < kTenantsPerBucket; ++index)
       lines.push_back(layout_.tenants + bucket * kTenantBucketBytes + index * kLineBytes);
   }
-  std::vector<std::uint64_t> words(lines.size() * kWordsPerLine);
+  ArenaVector<std::uint64_t> words(lines.size() * kWordsPerLine);
   port_.load_word_lines(lines, words);
-  std::vector<Entry> entries;
+  ArenaVector<Entry> entries;
   entries.reserve(lines.size());
   for (const PoolOffset line : lines)
     entries.push_back(decode_entry(line, &words[entries.size() * kWordsPerLine]));
@@ -54,9 +54,10 @@ std::vector<TenantTable::Entry> TenantTable::load_buckets(std::span<const std::u
 }
 
 std::vector<TenantTable::Entry> TenantTable::load_entries() {
-  std::vector<std::uint64_t> buckets(layout_.tenant_bucket_count);
+  ArenaVector<std::uint64_t> buckets(layout_.tenant_bucket_count);
   std::iota(buckets.begin(), buckets.end(), 0);
-  return load_buckets(buckets);
+  const ArenaVector<Entry> entries = load_buckets(buckets);
+  return {entries.begin(), entries.end()};
 }
 
 TenantTable::Entry* TenantTable::find_entry(std::span<Entry> bucket, TenantId tenant,
@@ -74,7 +75,7 @@ TenantTable::Entry* TenantTable::find_entry(std::span<Entry> bucket, TenantId te
 }
 
 TenantUsage TenantTable::load_usage(TenantId tenant) {
-  std::vector<Entry> bucket = load_buckets({{get_tenant_bucket(layout_, tenant)}});
+  ArenaVector<Entry> bucket = load_buckets({{get_tenant_bucket(layout_, tenant)}});
   RecountNeed need = RecountNeed::none;
   const Entry* const entry = find_entry(bucket, tenant, need);
   request_recount(need);
@@ -82,7 +83,7 @@ TenantUsage TenantTable::load_usage(TenantId tenant) {
 }
 
 void TenantTable::add_usage(std::span<Change> changes) {
-  std::vector<Change*> remaining;
+  ArenaVector<Change*> remaining;
   for (Change& change : changes) {
     change.total = change.addend;
     remaining.push_back(&change);
@@ -93,15 +94,15 @@ void TenantTable::add_usage(std::span<Change> changes) {
   request_recount(remaining.empty() ? need : RecountNeed::immediate);
 }
 
-std::vector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* const> changes,
+ArenaVector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* const> changes,
                                                              RecountNeed& need) {
-  std::map<std::uint64_t, std::size_t> bucket_indexes;
-  std::vector<std::uint64_t> buckets;
+  std::pmr::map<std::uint64_t, std::size_t> bucket_indexes(get_thread_arena());
+  ArenaVector<std::uint64_t> buckets;
   for (const Change* change : changes) {
     if (bucket_indexes.emplace(get_tenant_bucket(layout_, change->tenant), buckets.size()).second)
       buckets.push_back(get_tenant_bucket(layout_, change->tenant));
   }
-  std::vector<Entry> entries = load_buckets(buckets);
+  ArenaVector<Entry> entries = load_buckets(buckets);
 
   // Its operations are a claim or a load of the id word, the additions, and another load of that.
   struct Attempt {
@@ -110,8 +111,8 @@ std::vector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* c
     TenantUsage addend;
   };
   constexpr std::size_t kOperationCount = TenantUsage::kFields.size() + 2;
-  std::vector<Attempt> attempts;
-  std::vector<WordOperation> operations;
+  ArenaVector<Attempt> attempts;
+  ArenaVector<WordOperation> operations;
   for (Change* change : changes) {
     const std::span<Entry> bucket = std::span(entries).subspan(
         bucket_indexes[get_tenant_bucket(layout_, change->tenant)] * kTenantsPerBucket,
@@ -142,8 +143,8 @@ std::vector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* c
   }
   if (!operations.empty()) port_.execute(operations);
 
-  std::vector<Change*> repeated;
-  std::vector<WordOperation> reversals;
+  ArenaVector<Change*> repeated;
+  ArenaVector<WordOperation> reversals;
   for (std::span results(operations); const auto& [change, previous, addend] : attempts) {
     std::array<std::uint64_t, kOperationCount> words{};
     std::ranges::transform(results.first(kOperationCount), words.begin(), &WordOperation::result);

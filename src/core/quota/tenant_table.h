@@ -66,11 +66,12 @@ class TenantTable {
   [[nodiscard]] PoolOffset get_recount_offset() const {
     return layout_.get_signal_offset(Signal::tenant_recount);
   }
-  std::vector<Entry> load_buckets(std::span<const std::uint64_t> buckets);
+  // A put may call these inside a read section, where it must not allocate from the heap.
+  ArenaVector<Entry> load_buckets(std::span<const std::uint64_t> buckets);
   // Returns the intact entry of `tenant` in `bucket`, or null. Lowers `need` if it sees an error.
   static Entry* find_entry(std::span<Entry> bucket, TenantId tenant, RecountNeed& need);
   // Returns the changes that must be repeated, because another tenant has taken their entry.
-  std::vector<Change*> try_add_usage(std::span<Change* const> changes, RecountNeed& need);
+  ArenaVector<Change*> try_add_usage(std::span<Change* const> changes, RecountNeed& need);
   // Returns the need that follows from overwriting the count of `replaced`.
   RecountNeed record_replacement(const Entry& replaced);
 

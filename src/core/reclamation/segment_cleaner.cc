@@ -358,7 +358,7 @@ bool SegmentCleaner::open_destination(std::uint64_t min_bytes) {
   const std::uint32_t searching_count = claims_.searching_count++;
   const bool is_only_claim =
       searching_count == 0 && claims_.bound_count == (has_claimed_free_ ? 1 : 0);
-  std::vector<SegmentState> sample = table_.load_sample(runtime_.get_random());
+  SegmentSample sample = table_.load_sample(runtime_.get_random());
   const std::uint64_t spare_count = std::ranges::count_if(sample, &SegmentState::is_spare);
   destination_ = table_.open_segment(sample, kDestinationLabel, min_bytes,
                                      is_only_claim || spare_count > searching_count + 1);

@@ -34,11 +34,12 @@ std::size_t count_closing_page_segments(std::span<const SegmentState> sample, In
 
 }  // namespace
 
-SpaceEstimate::SpaceEstimate(const Layout& layout, SegmentTable& table, std::uint64_t seed)
+SpaceEstimate::SpaceEstimate(const Layout& layout, SegmentTable& table, std::uint64_t seed,
+                             std::pmr::memory_resource* memory)
     : layout_(layout),
       segment_bytes_(layout.geometry.get_segment_bytes()),
       seed_(seed),
-      sample_(table.load_sample(seed)) {
+      sample_(table.load_sample(seed, memory)) {
   const std::uint64_t count = sample_.size();
   reserved_count_ = count_reserved_segments(count);
   // Cleaning takes a grace period, so it runs ahead of demand: of one node that loads at the

@@ -29,7 +29,8 @@ class SpaceEstimate {
     bool is_last_resort = false;
   };
 
-  SpaceEstimate(const Layout& layout, SegmentTable& table, std::uint64_t seed);
+  SpaceEstimate(const Layout& layout, SegmentTable& table, std::uint64_t seed,
+                std::pmr::memory_resource* memory = std::pmr::get_default_resource());
 
   [[nodiscard]] std::uint64_t get_seed() const { return seed_; }
   [[nodiscard]] bool is_complete() const {
@@ -98,7 +99,7 @@ class SpaceEstimate {
   const Layout& layout_;
   std::uint64_t segment_bytes_;
   std::uint64_t seed_;
-  std::vector<SegmentState> sample_;
+  SegmentSample sample_;
   // How many segments values leave alone, and how many are kept free ahead of demand.
   double reserved_count_;
   double target_count_;

@@ -41,7 +41,7 @@ class Scenario {
   void run() {
     std::optional<Segment> held_segment;
     run_client(kHolder, [&](Client& client) {
-      std::vector<SegmentState> sample = get_segments(client).load_sample(0);
+      SegmentSample sample = get_segments(client).load_sample(0);
       held_segment = get_segments(client).open_segment(sample, kPageLabel, kSegmentBytes, true);
     });
     for (int round = 0; round < kRoundCount; ++round) {

@@ -323,7 +323,7 @@ TEST(Cleaning, RetriesADueSegmentThatFoundNoDestination) {
       client.put_value(0, kLargeValueBytes);
       client.put_value(1, 16);
       const SegmentId id = scenario.list_used_segments().at(0).id;
-      std::vector<SegmentState> sample = member.segments.load_sample(0);
+      SegmentSample sample = member.segments.load_sample(0);
       std::vector<Segment> claimed;
       while (const auto segment = member.segments.open_segment(sample, kPageLabel, 64, true))
         claimed.push_back(*segment);
@@ -353,7 +353,7 @@ TEST(Cleaning, AbandonedAttemptCountsMovedValuesAlthoughItsSampleIsFromAnEarlier
                              member.membership.get_sections(), member.damage, claims);
       // The destination then has room for one more value, and no other segment is free.
       const auto retired = cleaner.clean_segment(fill_segment({2}), [] { return true; }).retired;
-      std::vector<SegmentState> sample = member.segments.load_sample(0);
+      SegmentSample sample = member.segments.load_sample(0);
       while (member.segments.open_segment(sample, kPageLabel, 64, true)) continue;
 
       victim.words.summary ^= std::bit_cast<std::uint64_t>(SegmentSummary{.generation = 1});
@@ -375,7 +375,7 @@ TEST(Cleaning, EvictsPagesIfTheSparsestVictimFindsNoDestination) {
       for (KeyIndex key = 0; key < key_count; ++key) client.put_value(key, kLargeValueBytes / 2);
       scenario.sleep_for(500ms);
       const SegmentId victim = scenario.list_used_segments().at(0).id;
-      std::vector<SegmentState> sample = member.segments.load_sample(0);
+      SegmentSample sample = member.segments.load_sample(0);
       while (auto segment = member.segments.open_segment(sample, kPageLabel, 64, true)) {
         const PoolOffset offset = member.layout.get_segment_offset(segment->id);
         const FillerLine line = make_filler_line(offset, kSegmentBytes);
