@@ -74,6 +74,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 ### Decisions
 
 - [Atomic publish](decisions/atomic-publish.md)
+- [A separate file counts a database's durable commits](decisions/durable-commit-count.md)
 - [Writes to a hot key](decisions/hot-keys.md)
 - [Lookup and publish speed](decisions/lookup-and-publish-speed.md)
 
@@ -118,6 +119,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Other tenants' atomic publishes exhausted an empty tenant's quota](bugs/other-tenants-publishes-exhausted-quota.md)
 - [New pages kept an atomic publish from finding slots](bugs/pages-starved-atomic-publish.md)
 - [Pages were not allocated in advance](bugs/pages-were-not-allocated-in-advance.md)
+- [A refusal at the quota waited for malloc inside a read section](bugs/quota-refusal-waited-for-malloc.md)
 - [Quota samples in read sections got a healthy node fenced](bugs/quota-samples-fenced-node.md)
 - [A tenant that erased the first keys of a scan escaped both quotas](bugs/scan-order-eviction-bypassed-quotas.md)
 - [Puts inside a read section miss the byte quota](bugs/section-samples-miss-byte-quota.md)
@@ -521,6 +523,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 ### Bugs
 
 - [A new application inherited the delay of a dead one](bugs/application-inherited-a-delay.md)
+- [Each registry request read all system authorities](bugs/authorities-read-for-each-request.md)
 - [A change count or a serial number recurred](bugs/change-counts-recurred.md)
 - [A closed standard stream became the pool file](bugs/closed-standard-streams.md)
 - [`leave` and `fault restart` bypassed the systemd units](bugs/commands-bypassed-the-units.md)
