@@ -61,3 +61,10 @@ With an almost cold cache, and other work on the machine (load 60 to 170), `.ci/
 
 Debian's stable suite keeps 1.7.24. Version 2 is only in suites that delete old versions, so an exact pin would one day stop every new machine.
 The script takes 2.1.9 while any suite has it, and afterwards warns and takes the oldest remaining 2.x.
+
+**Two whole runs on a nearly idle machine of 32 cores.** Neither had a cold cache.
+
+| Commit | Builds | Tests | Lint | All | Failures |
+|---|---|---|---|---|---|
+| 3408d57 | 201 s | 690 s | 184 s | 1,075 s | A real fence at a quota; a sanitizer's check without descriptors; torture at 1,000 nodes under 12% of steal time |
+| 4d8d6d7 | 55 s | 647 s | 87 s | 789 s | Two races in tests: one stopped a member beside its supervisor, and one compared the options of other tests' mounts |

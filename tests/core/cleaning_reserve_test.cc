@@ -136,7 +136,12 @@ TEST_F(CleaningReserveTest, PutsSucceedAfterAnInterruptionOfTheSlotChanges) {
 TEST_F(CleaningReserveTest, RestoreKeepsAnInterruptedCleaningResumable) {
   ASSERT_NO_FATAL_FAILURE(create_victims(8, 1, 16, 1));
   interrupt_cleaning(/*has_linked_copies=*/true, [this] {
-    for (Node& node : nodes_) detail::Access::get_member(node)->stop();
+    for (Node& node : nodes_) {
+      // First, since an agent that saw the detachment would make its supervisor stop the member
+      // too.
+      detail::Access::get_member(node)->membership.stop();
+      detail::Access::get_member(node)->stop();
+    }
   });
   cleaner_.reset();
   sessions_.clear();

@@ -50,9 +50,10 @@ def test_start_uses_the_callers_mounts_and_adds_none_to_them(rack, registry, tmp
         mount -t tmpfs none outer; mkdir outer/inner; mount -t tmpfs none outer/inner
         echo text > outer/inner/file
         mount -t tmpfs none programs; cp {shutil.which("runc")} programs; ln -s ../programs/runc bin
-        cat /proc/self/mounts > before
+        # Only the ids, because other tests change the options of inherited file systems.
+        cut -d" " -f1 /proc/self/mountinfo > before
         PATH=$PWD/bin:/usr/bin "$@"
-        comm -13 <(sort before) <(sort /proc/self/mounts)"""
+        comm -13 <(sort before) <(cut -d" " -f1 /proc/self/mountinfo | sort)"""
     command = rack.build_command("run", image, "--net-host", "--", "cat", "/v/file", "/etc/hosts",
                                  volume="outer/inner:/v")
     output = subprocess.check_output(["unshare", "--mount", "bash", "-ec", script, "-", *command],
