@@ -1,0 +1,213 @@
+#include "core/fabric/shard/shard_map.h"
+
+#include "core/base/errors.h"
+#include "core/fabric/pool_file/pool_file_layout.h"
+#include "core/fabric/shard/wire.h"
+
+namespace rackpool {
+namespace {
+
+// "RPshard1"
+constexpr std::uint64_t kMapMagic = 0x3164'7261'6873'5052;
+constexpr std::uint64_t kMaxRangeCount = 64;
+
+struct MapHeader {
+  std::uint64_t magic;
+  std::uint64_t version;
+  std::uint64_t device_count;
+  std::uint64_t range_count;
+  std::uint64_t shard_count;
+  Geometry geometry;
+};
+
+struct EncodedChain {
+  std::uint64_t term;
+  ReplicaId head_replica;
+  ReplicaId tail_replica;
+  DeviceId head_device;
+  DeviceId tail_device;
+  std::uint32_t is_tail_complete;
+  std::uint32_t is_lost;
+};
+
+bool is_valid_chain(const ReplicaChain& chain, std::uint32_t device_count) {
+  if (to_integer(std::max(chain.head.device, chain.tail.device)) >= device_count) return false;
+  if (chain.head.exists() != (chain.term != 0)) return false;
+  if (!chain.tail.exists()) return !chain.is_tail_complete;
+  return chain.head.exists() && chain.head.device != chain.tail.device &&
+         chain.head.replica != chain.tail.replica;
+}
+
+bool has_valid_ranges(const ShardMap& map) {
+  PoolOffset previous_end = map.geometry.get_permission_offset(SegmentId{0});
+  return std::ranges::all_of(map.ranges, [&](const StripedRange& range) {
+    return std::exchange(previous_end, range.end) <= range.begin && range.begin < range.end &&
+           range.end <= map.geometry.get_end_offset() && range.stripe_shift < kOffsetBits &&
+           (to_integer(range.begin) | to_integer(range.end) |
+            std::uint64_t{1} << range.stripe_shift) %
+                   kLineBytes ==
+               0;
+  });
+}
+
+// Replaces the chain of `shard` with the result of `change`, which is nullopt if `rule` is broken.
+template <typename Change>
+Status change_chain(ShardMap& map, ShardId shard, const char* rule, Change change) {
+  if (to_integer(shard) >= map.get_shard_count()) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("shard ", to_integer(shard), " is out of range: the pool has ",
+                                  map.get_shard_count(), " shards"));
+  }
+  ReplicaChain& chain = map.chains[to_integer(shard)];
+  const std::optional<ReplicaChain> next = change(std::as_const(chain));
+  if (!next || !is_valid_chain(*next, map.device_count)) {
+    return make_error(ErrorCode::conflict, concatenate("shard ", to_integer(shard), " in term ",
+                                                       chain.term, ": ", rule));
+  }
+  chain = *next;
+  ++map.version;
+  return {};
+}
+
+std::optional<ReplicaChain> select_chain(bool is_legal, const ReplicaChain& chain) {
+  return is_legal ? std::optional(chain) : std::nullopt;
+}
+
+}  // namespace
+
+ShardExtent ShardMap::find_extent(PoolOffset offset) const {
+  for (const StripedRange& range : ranges) {
+    if (offset >= range.end) continue;
+    if (offset < range.begin) return {kRootShard, range.begin};
+    const std::uint64_t stripe = (offset - range.begin) >> range.stripe_shift;
+    return {ShardId{static_cast<std::uint32_t>(1 + stripe % (chains.size() - 1))},
+            std::min(range.end, range.begin + ((stripe + 1) << range.stripe_shift))};
+  }
+  return {kRootShard, PoolOffset{kAllOnes}};
+}
+
+std::vector<PoolRange> ShardMap::list_ranges(ShardId shard) const {
+  std::vector<PoolRange> result{{PoolOffset{0}, geometry.port_count * kLineBytes}};
+  const PoolOffset end = geometry.get_end_offset();
+  for (PoolOffset offset{result.front().size}; offset < end;) {
+    const ShardExtent extent = find_extent(offset);
+    const std::uint64_t size = std::min(extent.end, end) - offset;
+    if (extent.shard == shard && result.back().offset + result.back().size == offset) {
+      result.back().size += size;
+    } else if (extent.shard == shard) {
+      result.push_back({offset, size});
+    }
+    offset = offset + size;
+  }
+  return result;
+}
+
+std::array<DeviceId, 2> ShardMap::get_preferred_devices(ShardId shard) const {
+  return {DeviceId{to_integer(shard) % device_count},
+          DeviceId{(to_integer(shard) + 1) % device_count}};
+}
+
+bool ShardMap::is_redundant() const {
+  return std::ranges::all_of(chains, &ReplicaChain::is_redundant);
+}
+
+std::vector<std::byte> ShardMap::encode() const {
+  std::vector<std::byte> bytes;
+  shard::append_value(
+      bytes, MapHeader{kMapMagic, version, device_count, ranges.size(), chains.size(), geometry});
+  for (const StripedRange& range : ranges) shard::append_value(bytes, range);
+  for (const ReplicaChain& chain : chains) {
+    shard::append_value(
+        bytes, EncodedChain{chain.term, chain.head.replica, chain.tail.replica, chain.head.device,
+                            chain.tail.device, chain.is_tail_complete, chain.is_lost});
+  }
+  shard::append_value(bytes, hash_bytes(bytes));
+  return bytes;
+}
+
+Result<ShardMap> ShardMap::decode(Bytes bytes) {
+  const auto make_map_error = [&](const char* cause) {
+    return make_error(ErrorCode::corrupt,
+                      concatenate("the shard map of ", bytes.size(), " bytes has ", cause));
+  };
+  shard::WireReader reader(bytes);
+  const auto header = reader.read_value<MapHeader>();
+  if (header.magic != kMapMagic) return make_map_error("an unknown format");
+  if (header.device_count == 0 || header.device_count > kMaxDeviceCount || header.shard_count < 2 ||
+      header.shard_count > kMaxShardCount || header.range_count > kMaxRangeCount) {
+    return make_map_error("an invalid number of devices, shards or ranges");
+  }
+  ShardMap map{header.version, header.geometry, static_cast<std::uint32_t>(header.device_count)};
+  while (map.ranges.size() < header.range_count)
+    map.ranges.push_back(reader.read_value<StripedRange>());
+  while (map.chains.size() < header.shard_count) {
+    const auto chain = reader.read_value<EncodedChain>();
+    map.chains.push_back({chain.term,
+                          {chain.head_device, chain.head_replica},
+                          {chain.tail_device, chain.tail_replica},
+                          chain.is_tail_complete != 0,
+                          chain.is_lost != 0});
+    if (!is_valid_chain(map.chains.back(), map.device_count))
+      return make_map_error("an invalid chain");
+  }
+  const auto checksum = reader.read_value<std::uint64_t>();
+  if (!reader.is_complete() || checksum != hash_bytes(bytes.first(bytes.size() - kWordBytes)))
+    return make_map_error("a wrong size or checksum");
+  RACKPOOL_TRY(validate_geometry(map.geometry));
+  if (!has_valid_ranges(map)) return make_map_error("an invalid range");
+  return map;
+}
+
+Status ShardMap::place_head(ShardId shard, ChainMember head) {
+  return change_chain(
+      *this, shard, "only a shard of term 0 takes a first head",
+      [&](const ReplicaChain& chain) { return select_chain(chain.term == 0, {1, head}); });
+}
+
+Status ShardMap::remove_member(ShardId shard, ReplicaId replica) {
+  return change_chain(
+      *this, shard, "a member can be removed only if another is complete",
+      [&](const ReplicaChain& chain) {
+        const ChainMember other = replica == chain.head.replica ? chain.tail : chain.head;
+        const bool is_member =
+            chain.tail.exists() && (replica == chain.head.replica || replica == chain.tail.replica);
+        const bool is_complete = chain.is_complete_member(other.replica);
+        return select_chain(!chain.is_lost && is_member && is_complete, {chain.term + 1, other});
+      });
+}
+
+Status ShardMap::add_tail(ShardId shard, ChainMember tail) {
+  return change_chain(*this, shard, "only a chain of one takes a tail, on another device",
+                      [&](const ReplicaChain& chain) {
+                        return select_chain(!chain.is_lost && !chain.tail.exists() && tail.exists(),
+                                            {chain.term + 1, chain.head, tail});
+                      });
+}
+
+Status ShardMap::complete_tail(ShardId shard, std::uint64_t term) {
+  return change_chain(*this, shard, "the copy is not of this term, or is already recorded",
+                      [&](const ReplicaChain& chain) {
+                        return select_chain(
+                            !chain.is_lost && chain.term == term && !chain.is_tail_complete,
+                            {term, chain.head, chain.tail, true});
+                      });
+}
+
+Status ShardMap::mark_lost(ShardId shard) {
+  return change_chain(
+      *this, shard, "it has no head, or is already lost", [](const ReplicaChain& chain) {
+        return select_chain(!chain.is_lost && chain.term != 0,
+                            {chain.term + 1, chain.head, chain.tail, chain.is_tail_complete, true});
+      });
+}
+
+Status ShardMap::restore_head(ShardId shard, ReplicaId previous, ChainMember head) {
+  return change_chain(*this, shard, "only a complete member can be restored, with a new replica id",
+                      [&](const ReplicaChain& chain) {
+                        return select_chain(
+                            chain.is_complete_member(previous) && head.replica != previous,
+                            {chain.term + 1, head});
+                      });
+}
+
+}  // namespace rackpool

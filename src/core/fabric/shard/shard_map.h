@@ -1,0 +1,129 @@
+// How a pool of several devices divides its address space into shards, and which replicas hold
+// each. One linearizable register, outside this directory, stores the map. It is replaced only by a
+// compare-and-swap, with the result of one or more of the transitions below.
+//
+// Invariants, none of which uses a clock:
+// 1. Each shard is linearizable. An ordered batch completes on one shard before it continues on the
+//    next.
+// 2. The head executes a change, and sends the resulting words and lines to the tail in one gapless
+//    stream. It responds to any request only after the tail has acknowledged a later record.
+// 3. A read at the tail counts only with a term check at the head, sent after the read began.
+// 4. A replica serves only its latest term. Each term's head was a complete member of the previous
+//    term, so a term's calls cannot complete once the next has served one.
+// 5. A change takes effect once: its result is replicated, and a repeated request returns it.
+// 6. A tail joins empty, and is copied through its stream. It serves reads, or succeeds the head,
+//    only after it has acknowledged the whole copy.
+// 7. The map names replicas, not devices. A restarted device has none of its earlier replica ids.
+// 8. A port becomes `revoking` in the root, then `revoked` in all other shards, then in the root.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/fabric/operations.h"
+#include "rackpool/result.h"
+
+namespace rackpool {
+
+enum class DeviceId : std::uint32_t {};
+enum class ShardId : std::uint32_t {};
+// Random, and drawn anew for each ShardServer::add_replica.
+enum class ReplicaId : std::uint64_t { none };
+
+// It holds the ports, the records, and all control words outside the index and the segment tables.
+inline constexpr ShardId kRootShard{0};
+inline constexpr std::uint32_t kMaxShardCount = 1024;
+inline constexpr std::uint32_t kMaxDeviceCount = 256;
+
+// A range of the address space whose stripes belong to the shards after the root, in rotation.
+struct StripedRange {
+  PoolOffset begin{};
+  PoolOffset end{};
+  // log2 of the size of a stripe, which is at least a line.
+  std::uint64_t stripe_shift = 0;
+
+  friend bool operator==(const StripedRange&, const StripedRange&) = default;
+};
+
+struct ChainMember {
+  DeviceId device{};
+  ReplicaId replica = ReplicaId::none;
+
+  [[nodiscard]] bool exists() const { return replica != ReplicaId::none; }
+  friend bool operator==(const ChainMember&, const ChainMember&) = default;
+};
+
+struct ReplicaChain {
+  // 0 until the shard has its first head. Calls wait until then.
+  std::uint64_t term = 0;
+  ChainMember head;
+  // It does not exist in a chain of one.
+  ChainMember tail;
+  bool is_tail_complete = false;
+  // No member has the shard's memory any more. The members stay listed for `restore_head`.
+  bool is_lost = false;
+
+  [[nodiscard]] bool is_redundant() const { return is_tail_complete && !is_lost; }
+  // Whether `replica` has every change that a call has returned.
+  [[nodiscard]] bool is_complete_member(ReplicaId replica) const {
+    return replica != ReplicaId::none &&
+           (replica == head.replica || (is_tail_complete && replica == tail.replica));
+  }
+  friend bool operator==(const ReplicaChain&, const ReplicaChain&) = default;
+};
+
+// The part of the address space from some offset to `end`, all of which belongs to `shard`.
+struct ShardExtent {
+  ShardId shard{};
+  PoolOffset end{};
+};
+
+// A value. core/pool/creation/shard_plan.h creates the first one.
+struct ShardMap {
+  // Each transition increments it.
+  std::uint64_t version = 0;
+  Geometry geometry;
+  std::uint32_t device_count = 0;
+  // Ascending and disjoint. Every other offset belongs to the root. They never change.
+  std::vector<StripedRange> ranges;
+  // By ShardId. There are at least two, and their number never changes.
+  std::vector<ReplicaChain> chains;
+
+  [[nodiscard]] std::uint32_t get_shard_count() const { return chains.size(); }
+  [[nodiscard]] const ReplicaChain& get_chain(ShardId shard) const {
+    return chains[to_integer(shard)];
+  }
+  // An offset beyond the pool belongs to the root.
+  [[nodiscard]] ShardExtent find_extent(PoolOffset offset) const;
+  // Returns the memory that a replica of `shard` uses, in ascending order. It starts with the port
+  // lines, of which each shard has its own.
+  [[nodiscard]] std::vector<PoolRange> list_ranges(ShardId shard) const;
+  // Returns the devices for the head and the tail of `shard` in a pool without failures.
+  [[nodiscard]] std::array<DeviceId, 2> get_preferred_devices(ShardId shard) const;
+  // Whether every shard has two complete members.
+  [[nodiscard]] bool is_redundant() const;
+
+  [[nodiscard]] std::vector<std::byte> encode() const;
+  // Fails with `corrupt`. `bytes` is untrusted.
+  [[nodiscard]] static Result<ShardMap> decode(Bytes bytes);
+
+  // The transitions. Each fails with `conflict`, and changes nothing, unless it is legal.
+
+  // Gives a shard of term 0 its first head, whose memory has the words of a new pool.
+  [[nodiscard]] Status place_head(ShardId shard, ChainMember head);
+  // The failover: the other member, which must be complete, continues alone. It is safe at any
+  // time, whether or not `replica` has failed.
+  [[nodiscard]] Status remove_member(ShardId shard, ReplicaId replica);
+  // Adds an empty replica to a chain of one, on another device. The head then copies the shard.
+  // Calls wait for the new tail as for any member, so its device adds the replica first.
+  [[nodiscard]] Status add_tail(ShardId shard, ChainMember tail);
+  // Records that ShardServer::list_replicas has reported a complete copy in `term`, which stays.
+  [[nodiscard]] Status complete_tail(ShardId shard, std::uint64_t term);
+  // For these two, the caller must know that the process of each complete member has ended, for
+  // example because its device has restarted. Silence does not prove that.
+  [[nodiscard]] Status mark_lost(ShardId shard);
+  // `head` has the memory of the complete member `previous`, as it was when that process ended.
+  [[nodiscard]] Status restore_head(ShardId shard, ReplicaId previous, ChainMember head);
+};
+
+}  // namespace rackpool

@@ -1,0 +1,127 @@
+// One device's replicas, as a state machine without threads, clocks or I/O. Event loops pass it
+// messages, and a controller passes it memory and maps.
+//
+// A controller does the following, where "commit" is a compare-and-swap of the stored map:
+// - Creation: `add_replica(initial)` on the shard's preferred device, and commit `place_head`.
+// - Failover: commit `remove_member`, for a replica whose device is silent or does not list it.
+// - Repair, and a new pool's second copies: `add_replica(empty)` on another device, and commit
+//   `add_tail`. When `list_replicas` on either device reports the copy, commit `complete_tail`.
+// - After all members have restarted: `add_replica(restored)` and commit `restore_head`, or else
+//   commit `mark_lost`.
+// - `adopt_map` for each stored map that it sees, on every device.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/base/runtime.h"
+#include "core/fabric/shard/messages.h"
+
+namespace rackpool::shard {
+
+// A replica's own image of the pool's whole address space, of which it accesses only
+// ShardMap::list_ranges. The server destroys it on any thread, after the replica's last access.
+class ReplicaMemory {
+ public:
+  virtual ~ReplicaMemory() = default;
+
+  // Aligned to a line.
+  [[nodiscard]] virtual std::byte* get_address() = 0;
+  // Called after changes and before their acknowledgement, by one thread at a time. It makes every
+  // earlier copy of the memory recognisable as stale. False if the memory is lost, which ends the
+  // replica.
+  [[nodiscard]] virtual bool record_progress() { return true; }
+  // Checked after each read.
+  [[nodiscard]] virtual bool is_intact() const { return true; }
+};
+
+enum class ReplicaOrigin : std::uint8_t {
+  // It has the words of a new pool.
+  initial,
+  // It is all zeros.
+  empty,
+  // An earlier process left it. Every incarnation that it knows is detached.
+  restored,
+};
+
+struct ReplicaStatus {
+  ShardId shard{};
+  ReplicaId replica = ReplicaId::none;
+  // 0 until an adopted map names the replica.
+  std::uint64_t term = 0;
+  // Whether the tail of `term` has the whole copy.
+  bool is_copy_complete = false;
+};
+
+// Names a request's connection and its position there. The server only passes it back.
+struct ReplyAddress {
+  std::uint64_t connection = 0;
+  std::uint64_t tag = 0;
+};
+
+// What a transport implements on a device. The server calls it from any thread that calls the
+// server, and holds a lock meanwhile. So each call copies the message, and neither blocks nor calls
+// the server. Flushing once for each iteration of an event loop combines the messages.
+class DeviceTransport {
+ public:
+  virtual ~DeviceTransport() = default;
+
+  // Sends the response to a deferred request. It is dropped if the connection has closed.
+  virtual void send_response(const ReplyAddress& address, Bytes response) = 0;
+  // Sends a request to `handle_request` of `device`, and passes its response to this device's
+  // `handle_peer_response`. Either may be lost, as while there is no connection. The requests for
+  // one `shard` should arrive in order; any disorder costs a retransmission.
+  virtual void send_peer_request(DeviceId device, ShardId shard, Bytes request) = 0;
+};
+
+// Receives an immediate response, so that a read is copied only once.
+class ResponseBuffer {
+ public:
+  virtual ~ResponseBuffer() = default;
+
+  // Returns `size` writable bytes. A further call for the same request replaces them.
+  [[nodiscard]] virtual MutableBytes reserve(std::size_t size) = 0;
+};
+
+// Thread-safe. The changes of one shard take turns; reads at a tail or a sole member take no lock.
+class ShardServer {
+ public:
+  static constexpr Duration kTickInterval = std::chrono::milliseconds(10);
+
+  // `map` is any stored map of the pool. `transport` must outlive the server.
+  ShardServer(DeviceId device, const ShardMap& map, DeviceTransport& transport);
+  ~ShardServer();
+
+  // For event loops.
+
+  // Handles an untrusted request of a node or a device. Returns the size of the response, which
+  // starts the last reservation in `buffer`. Returns nullopt if it is deferred: `send_response`
+  // then gets it exactly once, possibly before this returns.
+  [[nodiscard]] std::optional<std::size_t> handle_request(Bytes request,
+                                                          const ReplyAddress& address,
+                                                          ResponseBuffer& buffer);
+  void handle_peer_response(Bytes response);
+  // To be called when a node has closed a connection of the lease lane, with the `issuer` of its
+  // latest request that had one. It has an effect only on the root's head.
+  void detach_port(Incarnation incarnation);
+  // To be called every kTickInterval. It retransmits lost records.
+  void handle_tick();
+
+  // For the controller.
+
+  // The replica serves once an adopted map names `replica`, and is dropped when a later one does
+  // not. It replaces another of `shard`, but fails with `conflict` if that is a member.
+  [[nodiscard]] Status add_replica(ShardId shard, ReplicaId replica, ReplicaOrigin origin,
+                                   std::unique_ptr<ReplicaMemory> memory);
+  // `map` must have been stored. One that is not newer than the current one is ignored.
+  void adopt_map(const ShardMap& map);
+  [[nodiscard]] std::shared_ptr<const ShardMap> get_map() const;
+  [[nodiscard]] std::vector<ReplicaStatus> list_replicas() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace rackpool::shard

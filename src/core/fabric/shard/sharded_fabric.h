@@ -1,0 +1,16 @@
+// The fabric of a pool of several devices, over any transport.
+#pragma once
+
+#include "core/fabric/cache/emulated_port.h"
+#include "core/fabric/shard/channel.h"
+
+namespace rackpool::shard {
+
+// Asks the devices from 0 to `device_count` - 1 for the map, and uses the first response. Fails
+// with `unavailable` after `timeout`. The links poll the devices for a newer map while a call
+// waits, so nothing pushes maps to nodes. `runtime` must outlive the fabric and its links.
+[[nodiscard]] Result<std::shared_ptr<Fabric>> open_sharded_fabric(
+    Runtime& runtime, ChannelFactory create_channel, std::uint32_t device_count,
+    Duration timeout = std::chrono::seconds(5));
+
+}  // namespace rackpool::shard
