@@ -18,7 +18,7 @@ sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
 
 import real_image  # noqa: E402
 from built_programs import PROGRAM_DIRECTORY  # noqa: E402
-from distant_registry import DistantRegistry  # noqa: E402
+from distant_registry import DistantRegistry, NetworkLimits, start_distant_registry  # noqa: E402
 
 Command = list[str | Path]
 Target = dict[str, Any]
@@ -45,7 +45,7 @@ def start_rack(image: real_image.RealImage) -> Iterator[Command]:
 def time_download(registry: DistantRegistry) -> float:
     """curl fetches the manifest, and then all blobs at once, and discards them."""
     prefix = f"http://{registry.host}/v2/app"
-    manifest = json.loads((registry.blob_directory / registry.manifest_digest[7:]).read_text())
+    manifest = json.loads(registry.manifests["app", "latest"])
     curl: Command = ["curl", "--no-progress-meter", "--fail", "--noproxy", "*"]
     urls = [f"{prefix}/blobs/{blob['digest']}"
             for blob in (manifest["config"], *manifest["layers"])]
@@ -58,7 +58,7 @@ def time_starts(image: real_image.RealImage, registry: DistantRegistry,
     """Returns the time until the last container has ended, and the median of `get` meanwhile."""
     with start_rack(image) as rackpool, ThreadPoolExecutor(start_count) as executor:
         time_command([*rackpool, "put", "key"])
-        registry.sent_bytes = 0
+        registry.take_statistics()
         start_time = time.monotonic()
 
         def run_container() -> float:
@@ -71,7 +71,8 @@ def time_starts(image: real_image.RealImage, registry: DistantRegistry,
             get_times_s.append(time_command([*rackpool, "get", "key"]))
             time.sleep(0.1)
         duration_s = max(start.result() for start in starts)
-    assert registry.sent_bytes < 1.05 * image.compressed_bytes, "a layer was downloaded twice"
+    sent_bytes = registry.take_statistics().sent_bytes
+    assert sent_bytes < 1.05 * image.compressed_bytes, "a layer was downloaded twice"
     return duration_s, median(get_times_s)
 
 
@@ -88,7 +89,13 @@ def make_target(name: str, times_s: Sequence[float], peer: str, peer_times_s: Se
 
 def measure_cold_starts(image: real_image.RealImage, repeat_count: int,
                         burst_count: int) -> list[Target]:
-    registry = DistantRegistry(image.layout, bytes_per_s=150e6, round_trip_s=0.03)
+    with start_distant_registry(NetworkLimits(0.03, 150e6, 150e6)) as registry:
+        registry.link_image(image.layout, "app", "latest")
+        return measure_targets(image, registry, repeat_count, burst_count)
+
+
+def measure_targets(image: real_image.RealImage, registry: DistantRegistry, repeat_count: int,
+                    burst_count: int) -> list[Target]:
     runs = [(time_download(registry), time_starts(image, registry, 1)[0])
             for _ in range(repeat_count)]
     download_s, start_s = zip(*runs)
@@ -102,7 +109,6 @@ def measure_cold_starts(image: real_image.RealImage, repeat_count: int,
         targets += [
             make_target(f"{burst_count:,} such starts at once on one node", many_s, "30", few_s, 2),
             make_target("`get` during those starts", many_get_s, "during 30", few_get_s, 2)]
-    registry.shutdown()
     return targets
 
 

@@ -8,8 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import median
 
+from application_images import APPLICATIONS, load_image
 from harness import Harness, format_range, format_seconds
-from images import WORKING_SET_SHARE, Image, load_program_images
+from images import WORKING_SET_SHARE, Image
 from runners import Rack, Start, check_outputs
 
 # Lets the work that follows a start or a removal end.
@@ -79,7 +80,7 @@ def measure_unrecorded_starts(harness: Harness) -> None:
 
 
 def measure_programs(harness: Harness) -> None:
-    images, rows = load_program_images(), []
+    images, rows = list(map(load_image, APPLICATIONS)), []
     for image in images:
         with harness.start_rack([image]) as rack:
             unrecorded_s, _ = time_starts(harness, rack, image, 1)
@@ -91,8 +92,8 @@ def measure_programs(harness: Harness) -> None:
                      f"{median(first_s) / median(local_s):.2f}x"])
     harness.report.add_table(
         "Real programs",
-        "Python imports pandas and SciPy, Java compiles and runs a source file, and PostgreSQL "
-        "creates a database and answers a query. Each time ends when the container is gone.",
+        "PyTorch runs a convolution, Java and Node.js answer an HTTP request, and PostgreSQL "
+        "creates a database and answers a query. Each time ends with that answer.",
         ["Program", "First in the rack", "First on a node", "Second", "Cached local files",
          "First/local"], rows)
 

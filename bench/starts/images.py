@@ -12,8 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from real_image import (DEFAULT_CACHE_DIRECTORY, LayerPlan, RealImage, build_image,
-                        list_package_files, list_packages, plan_layers)
+from real_image import DEFAULT_CACHE_DIRECTORY, LayerPlan, RealImage, build_image, plan_layers
 from working_set import VARIANT_COUNT, write_lists
 
 # Of this checkout, also when the programs of another commit are measured.
@@ -24,20 +23,6 @@ WORKING_SET_SHARE = 384e6 / 6e9
 BASE_SHARE = 0.7
 CHANGED_SHARE = 0.03
 CHANGED_LAYER_COUNT = 3
-LIBRARIES = "/usr/lib/x86_64-linux-gnu"
-# The packages, the files outside /usr and the script of each real program.
-PROGRAMS: dict[str, tuple[list[str], list[str], str]] = {
-    "python": (["python3-pandas", "python3-scipy"], [],
-               f"LD_LIBRARY_PATH={LIBRARIES}/blas:{LIBRARIES}/lapack python3 -c 'import pandas, "
-               "scipy.stats; print(scipy.stats.gmean(pandas.Series([2, 8])))'"),
-    "java": (["openjdk-17-jdk-headless"], ["/etc/java-17-openjdk"],
-             "echo 'class A { public static void main(String[] a) { System.out.println(6 * 7); } }'"
-             " >/tmp/A.java && /usr/lib/jvm/java-17-openjdk-amd64/bin/java /tmp/A.java"),
-    "postgresql": (["postgresql-15"], [],
-                   "cd /usr/lib/postgresql/15/bin && setpriv --reuid nobody sh -c './initdb "
-                   "--no-sync -A trust /tmp/d >/dev/null && echo select 6+7 | ./postgres --single "
-                   "-F -D /tmp/d postgres'"),
-}
 
 
 @dataclass(frozen=True, eq=False)
@@ -54,8 +39,11 @@ class Image:
         return ["bench/read_working_set", "bench/common", f"bench/{variant % VARIANT_COUNT}"]
 
     def list_layer_directories(self) -> list[Path]:
-        """Returns the top layer first."""
-        return [CACHE_DIRECTORY / digest[7:23] for digest in reversed(self.contents.layer_digests)]
+        """Returns the top layer first, and unpacks each layer at its first use."""
+        with ThreadPoolExecutor() as executor:
+            return list(executor.map(unpack_layer, [
+                self.contents.layout / "blobs/sha256" / digest[7:]
+                for digest in reversed(self.contents.layer_digests)]))
 
 
 def list_regular_files(plans: Sequence[LayerPlan]) -> dict[str, int]:
@@ -104,25 +92,21 @@ def build_reader_images(image_bytes: float, directory: Path) -> list[Image]:
     return [*images, replace(images[-1], tag="2", contents=build_image([*base, *own, top]))]
 
 
-def build_program_images(_: Path) -> list[Image]:
-    [base], images = plan_layers(0), []
-    for name, (packages, directories, script) in PROGRAMS.items():
-        files = dict(list_package_files(list_packages(packages)[0]))
-        files.update({str(path): path.stat().st_size for directory in directories
-                      for path in Path(directory).rglob("*") if path.is_file()})
-        layer = LayerPlan({path: size for path, size in files.items()
-                           if path not in base.sizes_by_path})
-        images.append(Image(name, "1", build_image([base, layer]), script))
-    return images
+def unpack_layer(blob: Path) -> Path:
+    directory = CACHE_DIRECTORY / blob.name[:16]
+    with blob.open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        if not directory.exists():
+            (partial := directory.with_suffix(".partial")).mkdir(exist_ok=True)
+            subprocess.run(["tar", "-xzf", blob, "-C", partial], check=True)
+            partial.rename(directory)
+            sync_cache_directory()
+    return directory
 
 
-def unpack_layer(digest: str) -> None:
-    directory = CACHE_DIRECTORY / digest[7:23]
-    if not directory.exists():
-        (partial := directory.with_suffix(".partial")).mkdir(exist_ok=True)
-        subprocess.run(["tar", "-xzf", DEFAULT_CACHE_DIRECTORY / "blobs/sha256" / digest[7:],
-                        "-C", partial], check=True)
-        partial.rename(directory)
+def sync_cache_directory() -> None:
+    """Write-back must not run beside a measurement."""
+    subprocess.run(["sync", "--file-system", CACHE_DIRECTORY], check=True)
 
 
 def load_images(name: str, build: Callable[[Path], list[Image]]) -> list[Image]:
@@ -135,30 +119,22 @@ def load_images(name: str, build: Callable[[Path], list[Image]]) -> list[Image]:
             scratch.mkdir()
             images = build(scratch)
             shutil.rmtree(scratch)
-            with ThreadPoolExecutor() as executor:
-                list(executor.map(unpack_layer, {digest for image in images
-                                                 for digest in image.contents.layer_digests}))
-            # Write-back must not run beside a measurement.
-            subprocess.run(["sync", "--file-system", CACHE_DIRECTORY], check=True)
+            sync_cache_directory()
             pickle.dump(images, record)
         record.seek(0)
         return list(pickle.load(record))
 
 
-def load_reader_images(image_bytes: float) -> list[Image]:
-    """Returns IMAGE_COUNT images on the same base layers, then a new version of the last one."""
+def get_reader_version() -> str:
     sources = b"".join(Path(__file__).with_name(name).read_bytes()
                        for name in ("read_working_set.cc", "working_set.py"))
-    return load_images(f"readers-{image_bytes:.0f}-{hashlib.sha256(sources).hexdigest()[:8]}",
+    return hashlib.sha256(sources).hexdigest()[:8]
+
+
+def load_reader_images(image_bytes: float) -> list[Image]:
+    """Returns IMAGE_COUNT images on the same base layers, then a new version of the last one."""
+    return load_images(f"readers-{image_bytes:.0f}-{get_reader_version()}",
                        lambda directory: build_reader_images(image_bytes, directory))
-
-
-def load_program_images() -> list[Image]:
-    directory = Path(__file__).resolve().parent
-    subprocess.run([directory.parents[1] / "scripts/install_packages.sh",
-                    directory / "packages.txt"], check=True)
-    return load_images(f"programs-{hashlib.sha256(repr(PROGRAMS).encode()).hexdigest()[:8]}",
-                       build_program_images)
 
 
 def load_sandbox_image() -> Image:

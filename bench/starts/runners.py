@@ -4,7 +4,9 @@ import ctypes
 import json
 import os
 import re
+import select
 import subprocess
+import tempfile
 import time
 import uuid
 from collections.abc import Iterator, Sequence
@@ -14,11 +16,13 @@ from pathlib import Path
 from typing import Any
 
 from built_programs import PROGRAM_DIRECTORY
+from distant_registry import DistantRegistry
 from images import Image
 from loopback_registry import Registry
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 MNT_DETACH = 2
+COMMAND_TIMEOUT_S = 600
 
 Command = Sequence[str | Path]
 
@@ -31,22 +35,35 @@ class Start:
 
 
 def run_command(command: Command) -> str:
-    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=600)
+    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True,
+                            timeout=COMMAND_TIMEOUT_S)
     if result.returncode != 0:
         raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr!r}")
     return result.stdout.decode().strip()
 
 
-def parse_start(output: str, start_time: float) -> Start:
-    """A start ends at the time that read_working_set prints, or else now."""
+def parse_start(output: str, start_time: float, end_time: float | None = None) -> Start:
+    """A start ends at the time that read_working_set prints, or else at `end_time`, or now."""
     if match := re.fullmatch(r"(\d+ \d+) ([\d.]+)\s*", output):
         return Start(float(match[2]) - start_time, match[1])
-    return Start(time.monotonic() - start_time, output.strip())
+    return Start((end_time or time.monotonic()) - start_time, output.strip())
 
 
 def time_command(command: Command) -> Start:
-    start_time = time.monotonic()
-    return parse_start(run_command(command), start_time)
+    """Times `command` until its first line of output, and waits for its end."""
+    with tempfile.TemporaryFile() as errors:
+        start_time = time.monotonic()
+        with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                              stderr=errors) as process:
+            assert process.stdout
+            if not select.select([process.stdout], [], [], COMMAND_TIMEOUT_S)[0]:
+                process.kill()
+            output, end_time = process.stdout.readline(), time.monotonic()
+            output += process.stdout.read()
+        if process.returncode != 0:
+            errors.seek(0)
+            raise RuntimeError(f"{command} exited with {process.returncode}: {errors.read()!r}")
+    return parse_start(output.decode(), start_time, end_time)
 
 
 def check_outputs(*starts: Start) -> None:
@@ -58,7 +75,7 @@ def check_outputs(*starts: Start) -> None:
 class Rack:
     directory: Path
     node_count: int
-    registry: Registry
+    registry: Registry | DistantRegistry
 
     def build_command(self, *arguments: object) -> Command:
         return [PROGRAM_DIRECTORY / "rackpool", "--rack", self.directory,
