@@ -70,7 +70,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "ca-certificates, fuse3, runc")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "bash-completion, curl, libexpected-dev")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS containerd)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "containerd, etcd-server")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging}/conffiles ${packaging}/postinst
                                        ${packaging}/prerm)
 include(CPack)

@@ -15,15 +15,16 @@ if ((EUID != 0)); then
 fi
 
 # Only the programs of these packages are used, but Debian also starts and enables their services.
-service_packages=(containerd docker-registry memcached prometheus)
+service_packages=(containerd docker-registry etcd-server memcached prometheus)
 policy_script=/usr/sbin/policy-rc.d
 creates_policy=false
 
 disable_new_services() {
   for package in "${service_packages[@]}"; do
     [[ " ${missing[*]} " == *" $package "* ]] || continue
-    rm -f /etc/systemd/system/*.wants/"$package.service"
-    if [[ -x /etc/init.d/$package ]]; then update-rc.d "$package" disable >/dev/null 2>&1; fi
+    service=${package%-server}
+    rm -f /etc/systemd/system/*.wants/"$service.service"
+    if [[ -x /etc/init.d/$service ]]; then update-rc.d "$service" disable >/dev/null 2>&1; fi
   done
   if $creates_policy; then rm -f "$policy_script"; fi
 }
