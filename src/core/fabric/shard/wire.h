@@ -1,6 +1,7 @@
 // Encoding and decoding of structures that are sent as they are.
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 #include <type_traits>
 
@@ -19,7 +20,9 @@ template <WireValue T>
 
 template <typename Buffer>
 void append_bytes(Buffer& buffer, Bytes bytes) {
-  buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+  // GCC 12 reports a false overflow for `insert`.
+  buffer.resize(buffer.size() + bytes.size());
+  std::ranges::copy(bytes, buffer.end() - bytes.size());
 }
 
 template <typename Buffer, WireValue T>
