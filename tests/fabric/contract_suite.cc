@@ -67,6 +67,28 @@ CONTRACT_TEST(BatchExecutesInOrder) {
   EXPECT_EQ(batch[3].result, 9U);
 }
 
+CONTRACT_TEST(ChainEndsAtItsFirstFailure) {
+  TestPort port(fabric, runtime, 0);
+  constexpr Kind kChained = Kind::chained_compare_exchange;
+  std::array<WordOperation, 8> batch{{{kChained, kControl, 1, 0},
+                                      {Kind::compare_exchange, kControl + 8, 2, 0},
+                                      {kChained, kControl + 16, 3, 0},
+                                      {kChained, kControl + 24, 4, 9},
+                                      {kChained, kControl + 32, 5, 0},
+                                      {kChained, kControl + 40, 6, 0},
+                                      {Kind::compare_exchange, kControl + 48, 7, 0},
+                                      {kChained, kControl + 48, 8, 7}}};
+  port.execute(batch);
+  constexpr std::array<std::uint64_t, 7> kExpectedWords{0, 2, 3, 0, 0, 0, 8};
+  for (std::size_t index = 0; index < kExpectedWords.size(); ++index) {
+    EXPECT_EQ(port.load_word(kControl + index * 8), kExpectedWords[index]) << index;
+    EXPECT_EQ(batch[index].result == batch[index].expected, kExpectedWords[index] != 0) << index;
+  }
+  // No chain continues that of an earlier call.
+  port->execute({batch.data(), 1});
+  EXPECT_EQ(port.load_word(kControl), 0U);
+}
+
 CONTRACT_TEST(LoadsWordRangesAndLines) {
   TestPort port(fabric, runtime, 0);
   for (std::uint64_t index = 0; index < 32; ++index) port.fetch_add(kControl + index * 8, index);

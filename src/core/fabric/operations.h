@@ -21,6 +21,10 @@ struct WordOperation {
     // owner or this incarnation, or its owner's port allows a takeover, and `operand` names no
     // owner or this incarnation.
     compare_exchange,
+    // The same, but only if the previous operation of its `execute` call is a compare-exchange of
+    // either kind that has succeeded. Otherwise it is skipped: it has no effect, and its result is
+    // not `expected`. A link may also skip it for no reason, such as where it splits the call.
+    chained_compare_exchange,
   };
   Kind kind = Kind::load;
   PoolOffset offset{};

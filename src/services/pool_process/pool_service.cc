@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/fabric/executor/exchange_chain.h"
 #include "core/layout/layout.h"
 
 namespace rackpool::tcp {
@@ -119,7 +120,10 @@ void PoolService::execute(Incarnation issuer, std::span<WordOperation> operation
         return operation.is_atomic() && !device.is_control_word(operation.offset);
       });
   may_change_permission ? exclusive.lock() : shared.lock();
-  for (WordOperation& operation : operations) executor_.execute(issuer, operation);
+  ExchangeChain chain;
+  for (WordOperation& operation : operations)
+    chain.execute_operation(operation,
+                            [&](WordOperation& plain) { executor_.execute(issuer, plain); });
   // Before the response, so that a file that lacks any acknowledged commit is refused.
   if (std::ranges::any_of(operations, &WordOperation::is_atomic)) record_progress();
 }

@@ -1,6 +1,7 @@
 #include "simulator/engine/simulated_link.h"
 
 #include <cstring>
+#include "core/fabric/executor/exchange_chain.h"
 
 namespace rackpool::simulation {
 namespace {
@@ -67,12 +68,17 @@ void SimulatedLink::execute(std::span<WordOperation> operations) {
   if (operations.empty()) return;
   const std::uint32_t site = get_site(to_integer(operations[0].kind), operations[0].offset);
   bool is_issued = begin_round_trip(site);
+  ExchangeChain chain;
   for (WordOperation& operation : operations) {
     if (&operation != operations.data()) {
       is_issued = is_attached();
       take_step(site | kInsideBatchSite);
     }
-    if (is_issued) pool_.apply_word_operation(incarnation_, operation);
+    if (is_issued) {
+      chain.execute_operation(operation, [this](WordOperation& plain) {
+        pool_.apply_word_operation(incarnation_, plain);
+      });
+    }
     if (is_attached()) continue;
     if (pool_.options_.is_native && operation.kind != WordOperation::Kind::load) detach();
     const bool is_loaded = can_load() && pool_.device_.is_word(operation.offset);

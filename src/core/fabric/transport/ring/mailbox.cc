@@ -34,7 +34,7 @@ bool Mailbox::is_valid_request(const Request& request) const {
   };
   const auto is_valid_operation = [this](const WordOperation& operation) {
     return device_.is_word(operation.offset) &&
-           operation.kind <= WordOperation::Kind::compare_exchange;
+           operation.kind <= WordOperation::Kind::chained_compare_exchange;
   };
   return std::ranges::all_of(request.writes, is_valid_write) &&
          std::ranges::all_of(request.operations, is_valid_operation);

@@ -52,10 +52,10 @@ inline constexpr std::size_t kCommandsPerLine = 2;
 
 // The kinds that only a ring accepts, in addition to those of WordOperation.
 // These two revoke and detach the incarnation `operand`.
-inline constexpr WordOperation::Kind kRevokeKind{4};
-inline constexpr WordOperation::Kind kDetachKind{5};
+inline constexpr WordOperation::Kind kRevokeKind{5};
+inline constexpr WordOperation::Kind kDetachKind{6};
 // Writes lines to `offset`. `operand` is their PayloadRange, and `expected` their `hash_bytes`.
-inline constexpr WordOperation::Kind kWriteKind{6};
+inline constexpr WordOperation::Kind kWriteKind{7};
 
 // A part of the payload ring. It does not wrap.
 struct PayloadRange {

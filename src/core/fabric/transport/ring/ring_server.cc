@@ -181,9 +181,10 @@ RingServer::Activity RingServer::serve_round() {
   for (const auto& [commands, issuer, ring_kind, sequence] : lines_) {
     if (ring_kind == RingKind::data) activity = Activity::data;
     Response& response = responses_.emplace_back(Response{issuer, ring_kind, sequence, {}});
+    ExchangeChain& chain = rings_[RingId{get_node_id(issuer), ring_kind}.get_index()].chain;
     for (std::size_t index = 0; index < kCommandsPerLine; ++index) {
       if (commands[index].is_present != 0)
-        response.results[index] = execute_command(issuer, commands[index], payload);
+        response.results[index] = execute_command(issuer, chain, commands[index], payload);
     }
   }
   for (std::size_t index = 0; index < polled_host_line_count_; ++index) {
@@ -302,10 +303,13 @@ bool RingServer::receive_payload(NodeId node_id, const Command& command) {
   return true;
 }
 
-std::uint64_t RingServer::execute_command(Incarnation issuer, const Command& command,
-                                          Bytes& payload) {
+std::uint64_t RingServer::execute_command(Incarnation issuer, ExchangeChain& chain,
+                                          const Command& command, Bytes& payload) {
   WordOperation operation = command.get_operation();
-  if (command.is_ordered == 0) executor_.get_memory().begin_batch();
+  if (command.is_ordered == 0) {
+    executor_.get_memory().begin_batch();
+    chain = {};
+  }
   if (operation.kind == kWriteKind) {
     const std::size_t size = std::bit_cast<PayloadRange>(operation.operand).size;
     executor_.write_lines(issuer, {operation.offset, payload.first(size)});
@@ -320,7 +324,8 @@ std::uint64_t RingServer::execute_command(Incarnation issuer, const Command& com
                                   : executor_.detach(target);
     close_rings_if_detached(get_node_id(target));
   } else {
-    executor_.execute(issuer, operation);
+    chain.execute_operation(operation,
+                            [&](WordOperation& plain) { executor_.execute(issuer, plain); });
   }
   if (operation.result == kAllOnes) close_rings_if_detached(get_node_id(issuer));
   return operation.result;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/base/worker.h"
+#include "core/fabric/executor/exchange_chain.h"
 #include "core/fabric/executor/executor.h"
 #include "core/fabric/transport/ring/redo_log.h"
 #include "core/fabric/transport/ring/ring_poller.h"
@@ -48,6 +49,8 @@ class RingServer {
     std::uint64_t prefetched_line_count = 1;
     // The last poll that found a request in it.
     std::uint64_t visited_poll = 0;
+    // Of the last batch, whose lines may arrive in several rounds.
+    ExchangeChain chain;
   };
   struct ReceivedLine {
     std::array<Command, kCommandsPerLine> commands;
@@ -84,8 +87,8 @@ class RingServer {
   // Appends the lines of a write to `payload_`. Returns false if they have not arrived intact.
   [[nodiscard]] bool receive_payload(NodeId node_id, const Command& command);
   // Removes the lines of a write from `payload`.
-  [[nodiscard]] std::uint64_t execute_command(Incarnation issuer, const Command& command,
-                                              Bytes& payload);
+  [[nodiscard]] std::uint64_t execute_command(Incarnation issuer, ExchangeChain& chain,
+                                              const Command& command, Bytes& payload);
   // Returns whether the line held a new request.
   bool serve_host_request(std::size_t index);
   // Ends the service of the port's rings, unless their incarnation is attached.

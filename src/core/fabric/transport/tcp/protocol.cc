@@ -46,7 +46,7 @@ bool is_valid_payload(const Frame& frame) {
     case FrameType::execute:
       for (std::size_t index = 0; index < count; ++index) {
         if (read_wire_value<WireOperation>(frame.payload, index).kind >
-            to_integer(WordOperation::Kind::compare_exchange)) {
+            to_integer(WordOperation::Kind::chained_compare_exchange)) {
           return false;
         }
       }
