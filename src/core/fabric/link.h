@@ -41,9 +41,13 @@ class Link {
   [[nodiscard]] virtual Incarnation get_incarnation() const = 0;
   // Executes `operations` in order. Each one is atomic; the batch is not.
   virtual void execute(std::span<WordOperation> operations) = 0;
-  // Reads from any part of the address space. Each aligned word is read atomically, and the
-  // last of `reads` after all others.
+  // See Port for these two.
+  virtual void execute_by_shard(std::span<WordOperation> operations) { execute(operations); }
+  virtual void wait_for_shards() {}
+  // Reads from any part of the address space. Each aligned word is read atomically. Unless the pool
+  // has shards, the last of `reads` is read after all others.
   virtual void read_lines(std::span<const LineRead> reads) = 0;
+  [[nodiscard]] virtual bool has_shards() const { return false; }
   // As `read_lines`, but may report parts to `observer` while the rest is in flight. If the link is
   // lost meanwhile, reported parts may become all-ones too.
   virtual void stream_lines(std::span<const LineRead> reads, const ReadObserver& /*observer*/) {

@@ -75,7 +75,15 @@ class Port {
   // Uncached, sequentially consistent access to words. Each call is one round trip.
   virtual void execute(std::span<WordOperation> operations) = 0;
   // As `execute`, but only operations on the same word keep their order.
-  virtual void execute_unordered(std::span<WordOperation> operations) { execute(operations); }
+  virtual void execute_unordered(std::span<WordOperation> operations) {
+    execute_by_shard(operations);
+  }
+  // As `execute`, but the order holds only among the permission, segment and usage words of one
+  // segment, within one bucket of the index, and among all other words. On several devices,
+  // `execute` takes a round trip for each change of shard, and this takes one in all.
+  virtual void execute_by_shard(std::span<WordOperation> operations) { execute(operations); }
+  // On several devices, returns when every shard that is not lost has answered this port.
+  void wait_for_shards() { link_->wait_for_shards(); }
   [[nodiscard]] virtual std::uint64_t load_word(PoolOffset offset) {
     return execute_one({WordOperation::Kind::load, offset});
   }
@@ -97,7 +105,7 @@ class Port {
   // Loads the 8 words of each of the `lines` into `words`, in no particular order.
   virtual void load_word_lines(std::span<const PoolOffset> lines,
                                std::span<std::uint64_t> words) = 0;
-  // The same, and then loads and returns the words of `last_line`. A back end with a simulated
+  // The same, and then loads and returns the words of `last_line`. One device behind a simulated
   // cache takes one round trip for both.
   [[nodiscard]] virtual std::array<std::uint64_t, kWordsPerLine> load_line_after_lines(
       std::span<const PoolOffset> lines, std::span<std::uint64_t> words, PoolOffset last_line) {

@@ -265,6 +265,8 @@ Epoch Membership::advance_epoch(Epoch epoch, TimePoint now) {
           (is_overdue ? timing_.compute_yield_duration(iteration_duration_)
                       : timing_.compute_takeover_delay(iteration_duration_, takeover_jitter_));
   has_yielded_ = is_overdue && should_tick;
+  // Read sections wait for a failover. The epoch waits too, so that it counts against no lease.
+  if (should_tick && !RACKPOOL_MUTANT(tick_during_failover)) port_.wait_for_shards();
   is_ticker_.store(should_tick && epoch_counter_.increment_from(
                                       make_executor(port_), to_integer(epoch), to_integer(epoch)));
   if (!is_ticker_.load()) {

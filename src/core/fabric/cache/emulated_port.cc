@@ -144,6 +144,11 @@ void EmulatedPort::execute(std::span<WordOperation> operations) {
   can_access_mapping() ? get_link().execute(operations) : metered_link_.execute(operations);
 }
 
+void EmulatedPort::execute_by_shard(std::span<WordOperation> operations) {
+  if (!get_link().has_shards()) return execute(operations);
+  if (!operations.empty()) metered_link_.execute_by_shard(operations);
+}
+
 std::uint64_t EmulatedPort::load_word(PoolOffset offset) {
   const MappingAccessScope scope(get_link());
   if (!can_access_mapping() || !device_->is_word(offset)) return Port::load_word(offset);
@@ -187,6 +192,7 @@ void EmulatedPort::load_word_lines(std::span<const PoolOffset> lines,
 
 std::array<std::uint64_t, kWordsPerLine> EmulatedPort::load_line_after_lines(
     std::span<const PoolOffset> lines, std::span<std::uint64_t> words, PoolOffset last_line) {
+  if (get_link().has_shards()) return Port::load_line_after_lines(lines, words, last_line);
   std::array<std::uint64_t, kWordsPerLine> last_words;
   const LineRead last_read{last_line, std::as_writable_bytes(std::span(last_words))};
   load_word_lines_through_link(lines, words, &last_read);

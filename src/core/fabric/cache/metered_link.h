@@ -17,6 +17,10 @@ class MeteredLink {
     count_round_trip(atomic_count_, std::ranges::count_if(operations, &WordOperation::is_atomic));
     link_.execute(operations);
   }
+  void execute_by_shard(std::span<WordOperation> operations) {
+    count_round_trip(atomic_count_, std::ranges::count_if(operations, &WordOperation::is_atomic));
+    link_.execute_by_shard(operations);
+  }
   void read_lines(std::span<const LineRead> reads, const ReadObserver& observer = {}) {
     round_trip_count_.fetch_add(1, std::memory_order_relaxed);
     link_.stream_lines(reads, observer);

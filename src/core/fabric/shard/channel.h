@@ -20,8 +20,9 @@ struct Call {
 
   DeviceId device{};
   Lane lane = Lane::words;
-  // Starts with a RequestHeader.
+  // The message is `request`, which starts with a RequestHeader, and then each part of `payload`.
   Bytes request;
+  std::span<const Bytes> payload;
   // The transport's own, while the call is pending.
   std::uint64_t transport_word = 0;
 
@@ -44,9 +45,9 @@ struct Call {
 
 // One link's connections to all devices. Thread-safe.
 //
-// It may delay, reorder, lose or repeat requests, and may combine those of all threads for one
-// device and lane. It connects on demand and again after a failure, and blocks no call for one
-// device on another device.
+// It may delay, reorder or repeat requests, and may combine those of all threads for one device and
+// lane. It fails each call whose request or response it loses. It connects on demand and again
+// after a failure, and blocks no call for one device on another device.
 class Channel {
  public:
   virtual ~Channel() = default;
@@ -55,6 +56,7 @@ class Channel {
   virtual void start(std::span<Call* const> calls) = 0;
   // Returns when none of `calls` is pending, or after `timeout`. The calling thread has started
   // them all, on one or several lanes. It may receive the responses of other threads meanwhile.
+  // With a `timeout` of zero, it delivers the responses that have arrived.
   virtual void wait(std::span<Call* const> calls, Duration timeout) = 0;
   // On return, the transport no longer accesses `calls`, of which any may have ended already.
   virtual void cancel(std::span<Call* const> calls) = 0;

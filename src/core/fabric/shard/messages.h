@@ -76,4 +76,40 @@ struct ResponseHeader {
   std::uint32_t delay_us = 0;
 };
 
+// A WordOperation without its result.
+struct ShardOperation {
+  std::uint64_t kind = 0;
+  PoolOffset offset{};
+  std::uint64_t operand = 0;
+  std::uint64_t expected = 0;
+  std::uint64_t checksum = 0;
+};
+
+struct AttachRequest {
+  std::uint64_t node_id = 0;
+  std::uint64_t first_record_word = 0;
+  Incarnation predecessor = Incarnation::none;
+  // Random and not zero. It identifies the repetitions of one attach.
+  std::uint64_t nonce = 0;
+  // The attach revokes an incarnation that has sent nothing to the root's head for this long. If
+  // its connection closed during a failover and it was the last node, nothing else frees its port.
+  Duration max_silence = Duration::max();
+};
+
+struct AttachResponse {
+  Incarnation incarnation = Incarnation::none;
+  // 1 if `incarnation` is the port's previous one, which is now `revoking`. The sender completes
+  // that revocation, and repeats its request.
+  std::uint64_t needs_revocation = 0;
+  // The port's FaultState.
+  std::uint64_t faults = 0;
+};
+
+struct FaultChange {
+  NodeId node_id{};
+  // A LinkFault.
+  std::uint32_t fault = 0;
+  std::int64_t amount_ns = 0;
+};
+
 }  // namespace rackpool::shard

@@ -103,12 +103,28 @@ std::vector<PoolRange> ShardMap::list_ranges(ShardId shard) const {
 }
 
 std::array<DeviceId, 2> ShardMap::get_preferred_devices(ShardId shard) const {
-  return {DeviceId{to_integer(shard) % device_count},
-          DeviceId{(to_integer(shard) + 1) % device_count}};
+  // The shards with one head have different tails, which share the load after its failure.
+  const std::uint32_t index = to_integer(shard);
+  const std::uint32_t distance = 1 + index / device_count % std::max(device_count - 1, 1U);
+  return {DeviceId{index % device_count}, DeviceId{(index + distance) % device_count}};
 }
 
 bool ShardMap::is_redundant() const {
   return std::ranges::all_of(chains, &ReplicaChain::is_redundant);
+}
+
+std::string ShardMap::describe_shard(ShardId shard) const {
+  const ReplicaChain& chain = get_chain(shard);
+  const std::string name = concatenate("shard ", to_integer(shard));
+  if (!chain.head.exists()) return name + " (no device yet)";
+  if (!chain.tail.exists())
+    return concatenate(name, " (device ", to_integer(chain.head.device), ")");
+  return concatenate(name, " (devices ", to_integer(chain.head.device), " and ",
+                     to_integer(chain.tail.device), ")");
+}
+
+Error ShardMap::make_loss_error(ShardId shard) const {
+  return {ErrorCode::corrupt, "the pool has lost every copy of " + describe_shard(shard)};
 }
 
 std::vector<std::byte> ShardMap::encode() const {
@@ -171,7 +187,8 @@ Status ShardMap::remove_member(ShardId shard, ReplicaId replica) {
         const ChainMember other = replica == chain.head.replica ? chain.tail : chain.head;
         const bool is_member =
             chain.tail.exists() && (replica == chain.head.replica || replica == chain.tail.replica);
-        const bool is_complete = chain.is_complete_member(other.replica);
+        const bool is_complete =
+            chain.is_complete_member(other.replica) || RACKPOOL_MUTANT(promote_incomplete_tail);
         return select_chain(!chain.is_lost && is_member && is_complete, {chain.term + 1, other});
       });
 }

@@ -103,6 +103,10 @@ struct ShardMap {
   // Whether every shard has two complete members.
   [[nodiscard]] bool is_redundant() const;
 
+  // For example "shard 3 (devices 0 and 1)".
+  [[nodiscard]] std::string describe_shard(ShardId shard) const;
+  [[nodiscard]] Error make_loss_error(ShardId shard) const;
+
   [[nodiscard]] std::vector<std::byte> encode() const;
   // Fails with `corrupt`. `bytes` is untrusted.
   [[nodiscard]] static Result<ShardMap> decode(Bytes bytes);

@@ -28,10 +28,13 @@ class ReplicaMemory {
 
   // Aligned to a line.
   [[nodiscard]] virtual std::byte* get_address() = 0;
-  // Called after changes and before their acknowledgement, by one thread at a time. It makes every
-  // earlier copy of the memory recognisable as stale. False if the memory is lost, which ends the
-  // replica.
-  [[nodiscard]] virtual bool record_progress() { return true; }
+  // Called after changes and before their acknowledgement, by one thread at a time. Of two complete
+  // members' memories, the one with the greater (`term`, `record_number`) has all changes of the
+  // other. Returns false if the memory is lost, which ends the replica.
+  [[nodiscard]] virtual bool record_progress(std::uint64_t /*term*/,
+                                             std::uint64_t /*record_number*/) {
+    return true;
+  }
   // Checked after each read.
   [[nodiscard]] virtual bool is_intact() const { return true; }
 };
@@ -84,7 +87,7 @@ class ResponseBuffer {
   [[nodiscard]] virtual MutableBytes reserve(std::size_t size) = 0;
 };
 
-// Thread-safe. The changes of one shard take turns; reads at a tail or a sole member take no lock.
+// Thread-safe. The changes of one shard take turns; reads at a tail or a sole member do not.
 class ShardServer {
  public:
   static constexpr Duration kTickInterval = std::chrono::milliseconds(10);
@@ -114,6 +117,8 @@ class ShardServer {
   // not. It replaces another of `shard`, but fails with `conflict` if that is a member.
   [[nodiscard]] Status add_replica(ShardId shard, ReplicaId replica, ReplicaOrigin origin,
                                    std::unique_ptr<ReplicaMemory> memory);
+  // Drops the replica of `shard`, if any. Fails with `conflict` if it is a member.
+  [[nodiscard]] Status remove_replica(ShardId shard);
   // `map` must have been stored. One that is not newer than the current one is ignored.
   void adopt_map(const ShardMap& map);
   [[nodiscard]] std::shared_ptr<const ShardMap> get_map() const;

@@ -7,8 +7,9 @@
 namespace rackpool::shard {
 
 // Asks the devices from 0 to `device_count` - 1 for the map, and uses the first response. Fails
-// with `unavailable` after `timeout`. The links poll the devices for a newer map while a call
-// waits, so nothing pushes maps to nodes. `runtime` must outlive the fabric and its links.
+// with `unavailable` if every call fails, or after `timeout`, which also limits attaches and
+// inspection links. The links poll the devices for a newer map while a call waits, so nothing
+// pushes maps to nodes. `runtime` must outlive the fabric and its links.
 [[nodiscard]] Result<std::shared_ptr<Fabric>> open_sharded_fabric(
     Runtime& runtime, ChannelFactory create_channel, std::uint32_t device_count,
     Duration timeout = std::chrono::seconds(5));

@@ -3,12 +3,16 @@
 #include <bit>
 
 #include "core/base/errors.h"
+#include "core/base/runtime.h"
+#include "core/pool/creation/initial_words.h"
 
 namespace rackpool {
 namespace {
 
 // So that a line of permission words belongs to one shard.
 constexpr std::uint64_t kSegmentsPerStripe = kWordsPerLine;
+// A lookup sends two messages for each shard, but more shards spread a failed device's load wider.
+constexpr std::uint32_t kShardsPerDevice = 2;
 constexpr std::uint64_t kMinIndexStripesPerShard = 16;
 constexpr std::uint64_t kMaxIndexStripeBytes = std::uint64_t{2} << 20;
 
@@ -26,6 +30,7 @@ ShardMap plan_shards(const Layout& layout, std::uint32_t device_count) {
     return make_range(begin, geometry.get_segment_capacity() * entry_bytes,
                       kSegmentsPerStripe * entry_bytes);
   };
+  const std::uint32_t shard_count = kShardsPerDevice * device_count;
   const std::uint64_t index_bytes = layout.index.bucket_count * kLineBytes;
   return {.version = 1,
           .geometry = geometry,
@@ -34,11 +39,41 @@ ShardMap plan_shards(const Layout& layout, std::uint32_t device_count) {
                      make_table_range(layout.segment_words, kSegmentWordCount),
                      make_table_range(layout.segment_usage, kUsageWordCount),
                      make_range(layout.index.offset, index_bytes,
-                                std::clamp(index_bytes / device_count / kMinIndexStripesPerShard,
+                                std::clamp(index_bytes / shard_count / kMinIndexStripesPerShard,
                                            kLineBytes, kMaxIndexStripeBytes)),
                      make_range(layout.data_begin, layout.data_end - layout.data_begin,
                                 kSegmentsPerStripe * geometry.get_segment_bytes())},
-          .chains = std::vector<ReplicaChain>(1 + device_count)};
+          .chains = std::vector<ReplicaChain>(1 + shard_count)};
+}
+
+Result<ShardMap> create_shard_map(const PoolOptions& options, std::uint32_t device_count) {
+  if (device_count == 0 || device_count > kMaxDeviceCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("the device count is ", device_count, ", but must be from 1 to ",
+                                  kMaxDeviceCount));
+  }
+  Runtime& runtime = get_system_runtime();
+  const std::uint64_t pool_id = runtime.get_random() | 1;
+  RACKPOOL_ASSIGN(geometry, plan_pool(options, pool_id, runtime.get_random()));
+  RACKPOOL_ASSIGN(layout, Layout::parse(geometry));
+  return plan_shards(layout, device_count);
+}
+
+Status fill_initial_memory(const ShardMap& map, ShardId shard, std::byte* memory) {
+  RACKPOOL_ASSIGN(layout, Layout::parse(map.geometry));
+  for (const WordFill& fill : make_initial_fills(layout)) {
+    const PoolOffset end = fill.offset + fill.bytes;
+    for (PoolOffset offset = fill.offset; offset < end;) {
+      const ShardExtent extent = map.find_extent(offset);
+      const PoolOffset extent_end = std::min(extent.end, end);
+      for (; extent.shard == shard && offset < extent_end; offset = offset + kWordBytes) {
+        const std::uint64_t word = fill.get_word(offset);
+        std::memcpy(memory + to_integer(offset), &word, kWordBytes);
+      }
+      offset = extent_end;
+    }
+  }
+  return {};
 }
 
 }  // namespace rackpool

@@ -1,0 +1,86 @@
+// One copy of a shard, and its role in the shard's chain.
+#pragma once
+
+#include <mutex>
+
+#include "core/fabric/shard/record_stream.h"
+#include "core/fabric/shard/shard_state.h"
+
+namespace rackpool::shard {
+
+// Copies `response` into `buffer`, and returns its size.
+[[nodiscard]] std::size_t write_response(ResponseBuffer& buffer, Bytes response);
+
+// Thread-safe. No call switches simulated threads.
+class Replica {
+ public:
+  // Only the geometry and the ranges of `map` are used. It and `transport` must outlive the
+  // replica.
+  Replica(const ShardMap& map, DeviceTransport& transport, ShardId shard, ReplicaId id,
+          ReplicaOrigin origin, std::unique_ptr<ReplicaMemory> memory);
+
+  // See ShardServer for these five.
+  [[nodiscard]] std::optional<std::size_t> handle_request(const Request& request,
+                                                          const ReplyAddress& address,
+                                                          ResponseBuffer& buffer);
+  void handle_acknowledgement(const Acknowledgement& acknowledgement);
+  void detach_port(Incarnation incarnation);
+  void handle_tick();
+  // Returns nullopt if the replica has ended.
+  [[nodiscard]] std::optional<ReplicaStatus> get_status();
+
+  [[nodiscard]] bool has_revoked(Incarnation incarnation) const {
+    return state_.has_revoked(incarnation);
+  }
+  // `chain` is no older than that of the previous call. Returns false if the replica has ended,
+  // as it does when it ceases to be a member.
+  [[nodiscard]] bool adopt_chain(const ReplicaChain& chain);
+
+ private:
+  // Returns the size of the response, or nullopt if the replica does not serve the read's term.
+  [[nodiscard]] std::optional<std::size_t> try_read(const Request& request, ResponseBuffer& buffer);
+  [[nodiscard]] std::vector<std::byte> apply_record(const Request& request);
+
+  // The caller of the following holds `mutex_`.
+
+  void begin_record() { state_.get_record().begin_record(stream_.has_value()); }
+  // Sends the record to the tail, if there is one. Returns false if the replica has ended instead.
+  bool finish_record(std::optional<DeferredResponse> response = std::nullopt);
+  void continue_copy();
+  void leave_term();
+  void end_replica();
+
+  const ShardId shard_;
+  const ReplicaId id_;
+  const std::uint64_t pool_id_;
+  DeviceTransport& transport_;
+  const std::unique_ptr<ReplicaMemory> memory_;
+
+  // The terms in which this replica is the head, and in which it serves reads at once, or 0. Both
+  // change under `mutex_`, before the first change of a later term.
+  std::atomic<std::uint64_t> head_term_{0};
+  std::atomic<std::uint64_t> read_term_{0};
+
+  std::mutex mutex_;
+  ShardState state_;
+  // The latest term of which it was a member.
+  std::uint64_t term_ = 0;
+  bool is_tail_ = false;
+  bool has_ended_ = false;
+  // False while a copy has not arrived completely.
+  bool has_contents_;
+  // Those of `term_` that it has sent or applied.
+  std::uint64_t record_count_ = 0;
+
+  // For a head with a tail.
+  std::optional<RecordStream> stream_;
+  // The numbers of the copy's records that are not acknowledged, in order.
+  std::deque<std::uint64_t> copy_records_;
+  bool has_unsent_copy_parts_ = false;
+
+  // For the root's head: by node id, the value of `tick_count_` at its latest request.
+  std::vector<std::uint64_t> request_ticks_;
+  std::uint64_t tick_count_ = 0;
+};
+
+}  // namespace rackpool::shard

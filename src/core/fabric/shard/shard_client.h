@@ -1,0 +1,58 @@
+// Delivers a link's requests to the current members of their shards, and repeats them until they
+// succeed. The layers above thus see a failover as a delay.
+#pragma once
+
+#include "core/fabric/shard/map_cache.h"
+#include "core/fabric/shard/request_batch.h"
+
+namespace rackpool::shard {
+
+struct ClientTimeouts {
+  // For a stalled link, and for a time in which no device answers at all.
+  Duration silence = Duration::max();
+  // For one batch, even while some devices answer.
+  Duration total = Duration::max();
+};
+
+// Thread-safe.
+class ShardClient {
+ public:
+  ShardClient(Runtime& runtime, std::shared_ptr<MapCache> maps, std::unique_ptr<Channel> channel);
+
+  [[nodiscard]] Channel& get_channel() const { return *channel_; }
+  [[nodiscard]] MapCache& get_maps() const { return *maps_; }
+  [[nodiscard]] const std::atomic<bool>& get_closed_flag() const { return is_closed_; }
+
+  // Returns when every request of `batch` has succeeded. After an error, any of them may have taken
+  // effect, or may still do so. It is `fenced` if `issuer` is detached or the client is closed.
+  [[nodiscard]] Status send_batch(RequestBatch& batch, Incarnation issuer, Lane lane,
+                                  const ClientTimeouts& timeouts);
+  // Ends all current and later calls of `send_batch`.
+  void close();
+
+ private:
+  class Exchange;
+
+  void acquire_slots(RequestBatch& batch);
+  void release_slots(RequestBatch& batch);
+  // Returns the device that the caller should ask for its map now, if any.
+  [[nodiscard]] std::optional<DeviceId> claim_poll();
+
+  Runtime& runtime_;
+  const std::shared_ptr<MapCache> maps_;
+  const std::unique_ptr<Channel> channel_;
+  std::atomic<bool> is_closed_{false};
+  // Notified by `close`.
+  EventCount close_event_{runtime_};
+
+  std::atomic<TimePoint> next_poll_time_;
+  std::atomic<std::uint32_t> poll_count_;
+  std::atomic<std::uint64_t> answered_poll_count_{0};
+
+  Mutex slot_mutex_;
+  std::vector<std::uint16_t> free_slots_;
+  std::uint32_t slot_count_ = 0;
+  std::uint64_t last_sequence_ = 0;
+};
+
+}  // namespace rackpool::shard

@@ -1,0 +1,62 @@
+// One incarnation's link to a pool of several devices. It divides each call among the shards.
+#pragma once
+
+#include "core/fabric/link.h"
+#include "core/fabric/shard/shard_client.h"
+
+namespace rackpool::shard {
+
+class ShardedLink final : public Link {
+ public:
+  // Creates an inspection link, whose calls fail after `timeout`.
+  ShardedLink(Runtime& runtime, std::shared_ptr<MapCache> maps, std::unique_ptr<Channel> channel,
+              Duration timeout);
+  ~ShardedLink() override { client_.close(); }
+
+  // See Fabric for these two. `attach` precedes every other call.
+  [[nodiscard]] Status attach(const AttachOptions& options, std::uint64_t first_record_word);
+  [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount);
+
+  [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
+  void execute(std::span<WordOperation> operations) override;
+  void execute_by_shard(std::span<WordOperation> operations) override;
+  void wait_for_shards() override;
+  void read_lines(std::span<const LineRead> reads) override;
+  void write_lines(std::span<const LineWrite> writes) override;
+  void revoke(std::span<const Incarnation> incarnations) override;
+  void detach() override { client_.close(); }
+
+  [[nodiscard]] bool has_shards() const override { return true; }
+  [[nodiscard]] bool has_network_latency() const override { return true; }
+  [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {
+    return &client_.get_closed_flag();
+  }
+  void wait_for_admission(Duration timeout) override {
+    client_.get_channel().wait_for_admission(timeout);
+  }
+  void reserve_lease_channel() override { client_.get_channel().reserve_lease_channel(); }
+  [[nodiscard]] Duration get_renewal_cost() const override {
+    return client_.get_channel().get_renewal_cost();
+  }
+  void register_thread() override { client_.get_channel().register_thread(); }
+
+ private:
+  // Sends as the incarnation. Returns false, with the link detached, unless all succeeded.
+  bool send_batch(RequestBatch& batch, Lane lane = Lane::words);
+  // Executes a prefix of `operations` in one round trip, and returns its size. With `is_ordered`,
+  // it lies in one shard.
+  std::size_t execute_prefix(std::span<WordOperation> operations, bool is_ordered);
+  template <typename Transfer>
+  void transfer_lines(std::span<const Transfer> transfers);
+  // `victims` are `revoking` in the root.
+  [[nodiscard]] Status finish_revocations(std::span<const Incarnation> victims);
+
+  Runtime& runtime_;
+  ShardClient client_;
+  // For the geometry and the ranges.
+  const ShardMap& map_;
+  Incarnation incarnation_ = Incarnation::none;
+  ClientTimeouts timeouts_;
+};
+
+}  // namespace rackpool::shard
