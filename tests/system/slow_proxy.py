@@ -1,6 +1,7 @@
 """A TCP proxy to a registry on loopback, which limits the rate of each response."""
 
 import contextlib
+import re
 import select
 import socket
 import socketserver
@@ -25,6 +26,11 @@ class SlowProxy(socketserver.ThreadingTCPServer):
     def list_request_times(self, text):
         """Returns the monotonic times of the requests that contain `text`."""
         return [arrival_time for arrival_time, request in self.requests if text.encode() in request]
+
+    def list_download_times(self, digest):
+        """Returns the times of the requests for the first byte of a blob."""
+        return [arrival_time for arrival_time, request in self.requests
+                if digest.encode() in request and not re.search(rb"Range: bytes=[1-9]", request)]
 
 
 class ProxyHandler(socketserver.BaseRequestHandler):

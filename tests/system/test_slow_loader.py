@@ -22,7 +22,7 @@ def start_pulls(rack, registry, proxy):
     """Node 0 begins to download the layer, and node 1 then needs it too."""
     image = registry.push_image("app", build_image([LAYER])).replace(registry.host, proxy.host)
     pulls = [rack.spawn_command("pull", image, node=0)]
-    wait_until(lambda: proxy.list_request_times(LAYER.digest))
+    wait_until(lambda: proxy.list_download_times(LAYER.digest))
     return [*pulls, rack.spawn_command("pull", image, node=1)]
 
 
@@ -40,11 +40,11 @@ def test_healthy_node_waits_at_most_2_s_for_a_slow_loader(make_rack, registry, t
     with SlowProxy(registry.port, bytes_per_second=4e6) as proxy:
         with slow_node:
             pulls = start_pulls(rack, registry, proxy)
-            wait_until(lambda: len(proxy.list_request_times(LAYER.digest)) == 2, 10)
+            wait_until(lambda: len(proxy.list_download_times(LAYER.digest)) == 2, 10)
         proxy.bytes_per_second = 1e12
         finish_pulls(pulls)
     arrival_time = proxy.list_request_times("/manifests/")[-1]
-    assert proxy.list_request_times(LAYER.digest)[1] - arrival_time < MAX_WAIT_S
+    assert proxy.list_download_times(LAYER.digest)[1] - arrival_time < MAX_WAIT_S
 
 
 @needs_root
@@ -75,6 +75,6 @@ def test_slow_registry_is_fetched_once(make_rack, registry, delays):
             pulls = start_pulls(rack, registry, proxy)
             time.sleep(1.5 * MAX_WAIT_S)
             assert len(proxy.list_request_times("/manifests/")) == 2
-            assert len(proxy.list_request_times(LAYER.digest)) == 1
+            assert len(proxy.list_download_times(LAYER.digest)) == 1
         proxy.bytes_per_second = 1e12
         finish_pulls(pulls)

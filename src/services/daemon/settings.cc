@@ -137,6 +137,7 @@ void add_node_fields(std::vector<SettingField>& fields, Settings& settings) {
                  {"registry.connect_timeout", &settings.registry.connect_timeout},
                  {"registry.stall_timeout", &settings.registry.stall_timeout},
                  {"registry.max_attempts", &settings.registry.max_attempt_count},
+                 {"registry.parallel_ranges", &settings.registry.max_part_count},
                  {"registry.retry_delay", &settings.registry.retry_delay},
                  {"registry.certificates_directory", &settings.registry.certificates_directory}});
 }

@@ -3,6 +3,7 @@
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "services/registry/endpoint_client.h"
+#include "services/registry/parallel_download.h"
 #include "services/registry/parse_limiter.h"
 #include "services/registry/stalled_endpoints.h"
 #include "services/registry/text_limiter.h"
@@ -126,8 +127,11 @@ struct Client::State {
       const std::uint64_t delivered_bytes = request.download.get_delivered_bytes();
       const TimePoint start_time = options.clock->get_time();
       // The methods alternate, because a server may fail only for one of them.
+      request.download.begin_attempt(endpoint);
       Attempt<void> result =
           attempt_methods(endpoint, request, attempt_count % 2 == 1, max_attempt_count > 1);
+      if (!result && request.download.simplify_request(result.error().status))
+        result = endpoint_client.attempt_request(endpoint, request);
       const bool has_progressed = request.download.get_delivered_bytes() > delivered_bytes;
       const bool is_stalled =
           !result &&
@@ -395,6 +399,7 @@ struct Client::State {
   std::atomic<std::uint64_t> blob_bytes{0};
   std::atomic<std::uint64_t> metadata_bytes{0};
   std::atomic<std::uint64_t> retry_count{0};
+  ParallelDownloader parallel_downloader{options, blob_bytes};
 };
 
 Client::Client(ClientOptions options) : state_(std::make_unique<State>(std::move(options))) {}
@@ -438,8 +443,22 @@ Status Client::stream_blob(const Repository& repository, const Keychain& keychai
                            const Descriptor& blob, const BlobSink& sink,
                            const std::stop_token& stop_token, bool retries_mirrors,
                            EndpointSelection* selection) {
-  return stream_blob_range(repository, keychain, blob, {0, blob.size}, sink, stop_token,
-                           retries_mirrors, selection);
+  if (blob.data || !state_->parallel_downloader.is_large_blob(blob.size)) {
+    return stream_blob_range(repository, keychain, blob, {0, blob.size}, sink, stop_token,
+                             retries_mirrors, selection);
+  }
+  const auto fetch_with_retries = [&](BlobDownload& download) {
+    return state_->fetch_blob(repository, keychain, blob, download, stop_token, /*is_probe=*/false,
+                              retries_mirrors, selection);
+  };
+  const auto fetch_once = [&](const Endpoint& endpoint, BlobDownload& download,
+                              const std::stop_token& part_stop_token) {
+    return state_->endpoint_client.attempt_request(
+        endpoint,
+        {repository, keychain, "blobs/" + blob.digest.to_string(), download, part_stop_token});
+  };
+  return state_->parallel_downloader.stream_blob(
+      {blob.size, fetch_with_retries, fetch_once, selection}, sink, stop_token);
 }
 
 Status Client::stream_blob_range(const Repository& repository, const Keychain& keychain,

@@ -23,7 +23,7 @@ namespace rackpool::registry {
 
 // Receives consecutive parts of a blob on the calling thread, each byte once, retries included. It
 // may block. An error ends the transfer, and is returned unchanged. An empty part reports progress
-// through the bytes before the range, which a registry that ignores ranges sends in each attempt.
+// through other bytes: later ones, or those before the range if the registry ignores ranges.
 using BlobSink = std::function<Status(Bytes)>;
 
 struct ByteRange {
@@ -84,7 +84,7 @@ class Client {
   // Delivers exactly `blob.size` bytes or fails. The caller verifies the digest, so that it can
   // hash on another thread. Without `retries_mirrors`, a mirror's transient failure is an
   // `io_error` after one attempt, for a caller that retries or has other credentials to try.
-  // `selection` is that of `run_with_endpoint_fallback`.
+  // `selection` is that of `run_with_endpoint_fallback`. A large blob uses several connections.
   [[nodiscard]] Status stream_blob(const Repository& repository, const Keychain& keychain,
                                    const Descriptor& blob, const BlobSink& sink,
                                    const std::stop_token& stop_token = {},

@@ -42,6 +42,10 @@ struct ClientOptions {
   unsigned max_attempt_count = 5;
   // The delay before the second attempt. It doubles with each further one.
   Duration retry_delay = std::chrono::milliseconds(100);
+  // A blob of more than two parts is downloaded in parts. All downloads together buffer at most
+  // `max_part_count`, each with a connection of its own. Zero: one request for each blob.
+  unsigned max_part_count = 16;
+  std::uint64_t part_bytes = 8 << 20;
   // Measures all timeouts and delays except `connect_timeout`, which libcurl measures.
   Clock* clock = &get_system_clock();
 };

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <optional>
+#include <utility>
 
 #include "services/registry/client.h"
 #include "services/registry/http_transport.h"
@@ -42,8 +43,14 @@ using Attempt = tl::expected<T, Failure>;
   return tl::unexpected(Failure{{code, std::move(message)}, scope});
 }
 
+struct Endpoint;
+
 class Download : public BodyReader {
  public:
+  virtual void begin_attempt(const Endpoint& /*endpoint*/) {}
+  // Called after an attempt has failed with the HTTP `status`. Returns whether the next request
+  // differs in a way that may avoid this failure.
+  virtual bool simplify_request(long /*status*/) { return false; }
   // Returns the headers of the next attempt.
   [[nodiscard]] virtual std::vector<std::string> get_request_headers() const = 0;
   [[nodiscard]] virtual BodyMode get_body_mode() const = 0;
@@ -114,7 +121,7 @@ class DocumentDownload final : public Download {
 };
 
 // A range of a blob. Each attempt resumes after the last byte that the sink received.
-class BlobDownload final : public Download {
+class BlobDownload : public Download {
  public:
   BlobDownload(std::uint64_t blob_size, ByteRange range, const BlobSink& sink,
                std::atomic<std::uint64_t>& received_bytes)
@@ -141,12 +148,19 @@ class BlobDownload final : public Download {
   // Rejects a response with status 200 and no size, which may be an error page.
   void require_stated_size() { requires_stated_size_ = true; }
 
- private:
-  [[nodiscard]] std::uint64_t get_end_offset() const { return range_.offset + range_.length; }
+ protected:
+  // Returns false if the range already ended there.
+  bool extend_to_blob_end() {
+    const std::uint64_t length = blob_size_ - range_.offset;
+    return std::exchange(range_.length, length) != length;
+  }
   bool reject_response(std::string message);
 
+ private:
+  [[nodiscard]] std::uint64_t get_end_offset() const { return range_.offset + range_.length; }
+
   std::uint64_t blob_size_;
-  const ByteRange range_;
+  ByteRange range_;
   // The blob offset of the next byte for the sink.
   std::uint64_t next_offset_;
   // The blob offset of the next byte of the current response. At most `next_offset_` until the
