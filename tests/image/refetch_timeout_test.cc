@@ -136,6 +136,28 @@ class RefetchTimeoutTest : public StoreFixture {
   std::atomic<bool> are_responses_released_{false};
 };
 
+TEST_F(RefetchTimeoutTest, LargeZstdWindowWaitsForTheMemoryBudgetAndOtherLayersDoNot) {
+  options_.retry_timeout = 1s;
+  options_.limits.max_refetch_memory_bytes = 1 << 20;
+  const Chain chain = mount_evicted_layer(layer_);
+  TestLayer large_layer({make_file("zeros", std::string(24 << 20, '\0') + "end")});
+  // Replaces the window descriptor, which follows the magic number and one byte of flags.
+  std::string frame = compress_zstd(build_tar(large_layer.entries));
+  frame[5] = (25 - 10) << 3;  // 32 MiB
+  large_layer.set_blob(frame);
+  const Chain large_chain = mount_image(0, registry_.push_image("large", {large_layer})).value();
+  evict_all_pages();
+  const Read large_read = start_read(large_chain, large_layer.entries.front());
+  // The second fetch follows the failure of the first at once.
+  wait_for([&] { return get_store().get_counters().refetch_count >= 2; });
+  registry_.take_layer_bytes();
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_GT(registry_.take_layer_bytes(), 1 << 20);
+  EXPECT_EQ(active_read_count_, 1);
+  while (active_read_count_ != 0) advance_time(1s);
+  EXPECT_THAT(large_read.get(), FailsWith(ErrorCode::full, "budget"));
+}
+
 TEST_F(RefetchTimeoutTest, BlockedReadsAndTheirRepeatsFailWithinOneTimeout) {
   options_.retry_timeout = 3s;
   const Chain chain = mount_evicted_layer(layer_);

@@ -242,23 +242,6 @@ TEST_F(RefetcherTest, StalledLayerOfManyTenantsGetsBoundedFetchesAndBlocksNoOthe
   EXPECT_THAT(verify_refetched_files(healthy_chain, healthy_layer), IsOk());
 }
 
-TEST_F(RefetcherTest, LargeZstdWindowWaitsForTheMemoryBudgetAndOtherLayersDoNot) {
-  options_.retry_timeout = 1s;
-  options_.limits.max_refetch_memory_bytes = 1 << 20;
-  start_rack(1);
-  TestLayer layer({make_file("zeros", std::string(24 << 20, '\0') + "end")});
-  const std::string tar = build_tar(layer.entries);
-  // Replaces the window descriptor, which follows the magic number and one byte of flags.
-  std::string frame = compress_zstd(tar);
-  frame[5] = (25 - 10) << 3;  // 32 MiB
-  layer.set_blob(frame);
-  const Chain large_chain = mount_image(0, registry_.push_image("large", {layer})).value();
-  const Chain chain = mount_image(0, reference_).value();
-  evict_all_pages();
-  EXPECT_THAT(verify_files(large_chain, layer), FailsWith(ErrorCode::full, "budget"));
-  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
-}
-
 TEST_F(RefetcherTest, LayerTablesStayWithinTheMemoryBudget) {
   constexpr std::uint64_t kBudgetBytes = 1 << 20;
   options_.limits.max_refetch_memory_bytes = kBudgetBytes;

@@ -1,8 +1,6 @@
 # CTest reads this file after it has discovered the tests.
 
-# On busy cores a waiter may take over a slow load and download its layer again, and a fetch may
-# outlast a retry timeout of 1 s.
+# On busy cores a waiter may take over a slow load and download its layer again.
 set_tests_properties(
   SingleDownloadTest.WithMoreColdImagesThanLockWordsAndPermits
-  SingleDownloadTest.WithMoreTenantsAndMountedImagesThanLockWords
-  RefetcherTest.LargeZstdWindowWaitsForTheMemoryBudgetAndOtherLayersDoNot PROPERTIES PROCESSORS 8)
+  SingleDownloadTest.WithMoreTenantsAndMountedImagesThanLockWords PROPERTIES PROCESSORS 8)
