@@ -14,6 +14,7 @@
 #include "rackpool/node.h"
 #include "services/image/format/file_tree.h"
 #include "services/image/format/limits.h"
+#include "services/image/start_index/signer_keys.h"
 #include "services/registry/client.h"
 #include "services/support/clock.h"
 
@@ -41,6 +42,8 @@ struct StoreOptions {
   // doubled work gains nothing. See journal/decisions/parallel-inflate.md.
   bool inflate_in_parallel = std::thread::hardware_concurrency() >= 8;
   ImageLimits limits;
+  // Whose start indexes pulls use.
+  SignerKeys signer_keys;
   // How many bytes of tables `directory` may hold. Zero: half of its file system.
   std::uint64_t table_budget_bytes = 0;
   // Whether this node maps the layer with that LayerTree::get_identity from pinned pages, which are

@@ -33,8 +33,8 @@ bool are_checkpoints_valid(const LayerTable& table) {
     }
     previous = checkpoint;
   }
-  const bool has_windows = table.summary.compression == Compression::gzip;
-  return table.windows.size() == (has_windows ? table.checkpoints.size() : 0);
+  return table.windows.empty() || (table.summary.compression == Compression::gzip &&
+                                   table.windows.size() == table.checkpoints.size());
 }
 
 }  // namespace

@@ -24,7 +24,8 @@ struct LayerTable {
   std::span<const ExtentRecord> extents;
   // In increasing order of both offsets.
   std::span<const CheckpointRecord> checkpoints;
-  // As many as `checkpoints` for a gzip layer, and otherwise none.
+  // As many as `checkpoints` for a gzip layer, and otherwise none. The table of a start index has
+  // none either, because they are in a blob of their own.
   std::span<const Window> windows;
 };
 
