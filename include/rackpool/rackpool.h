@@ -72,6 +72,13 @@ typedef struct rackpool_write {
   rackpool_code code;
 } rackpool_write;
 
+// The result of one rackpool_put_async.
+typedef struct rackpool_completion {
+  uint64_t tag;
+  rackpool_version version;
+  rackpool_code code;
+} rackpool_completion;
+
 // Which values rackpool_scan visits. All zero selects the keys of every tenant.
 typedef struct rackpool_scan_options {
   // Null: every tenant.
@@ -143,6 +150,18 @@ rackpool_code rackpool_put_batch(rackpool_session* session, rackpool_write* writ
 // Publishes all of up to 64 distinct keys at one instant, or none of them.
 rackpool_code rackpool_put_atomic(rackpool_session* session, rackpool_write* writes,
                                   size_t write_count);
+// Submits a copy of `write`. If it returns RACKPOOL_OK, one completion with `tag` reports the put's
+// result. It fails only for a null pointer or for lack of memory.
+rackpool_code rackpool_put_async(rackpool_session* session, const rackpool_write* write,
+                                 uint64_t tag);
+// Both store up to `capacity` completions in the order of submission, and their number in
+// `completion_count`. They return the first `code` among them that is not RACKPOOL_OK. The second
+// waits until it has stored `capacity` completions or no put is pending.
+rackpool_code rackpool_poll_completions(rackpool_session* session, rackpool_completion* completions,
+                                        size_t capacity, size_t* completion_count);
+rackpool_code rackpool_wait_for_completions(rackpool_session* session,
+                                            rackpool_completion* completions, size_t capacity,
+                                            size_t* completion_count);
 rackpool_code rackpool_erase(rackpool_session* session, const rackpool_key* key);
 // Fails with RACKPOOL_CONFLICT if the key has a value of another version.
 rackpool_code rackpool_erase_version(rackpool_session* session, const rackpool_key* key,

@@ -73,6 +73,14 @@ struct Write {
   Result<Version> result;
 };
 
+// The result of one Session::put_async.
+struct PutCompletion {
+  // As passed to `put_async`.
+  std::uint64_t tag = 0;
+  // The new version, or why the put failed.
+  Result<Version> result;
+};
+
 // One version of a value. It can be neither copied nor moved out of its section's scope.
 class ObjectView {
  public:
@@ -200,6 +208,21 @@ class Session {
   // Fails with `not_found` if the key has no value, and with `conflict` if it has another version
   // than `expected`.
   [[nodiscard]] Status erase(Key key, std::optional<Version> expected = {});
+
+  // Submits a `put` of a copy of `write`, whose `result` it ignores. Each call has exactly one
+  // completion, which reports any failure. The put takes effect at some instant before its
+  // completion is collected, and is saved from then on; until then a read may or may not see it.
+  // Puts to one key take effect in order, and any other write of this session, and its destructor,
+  // first finish all pending puts. It blocks only while it finishes earlier puts to bound its
+  // buffers, or as `put` does on a full pool.
+  void put_async(const Write& write, std::uint64_t tag = 0);
+  // Advances the pending puts, moves the oldest completions to `completions` in the order of
+  // submission, and returns their number. A put may not start before this call or the next one.
+  [[nodiscard]] std::size_t poll_completions(std::span<PutCompletion> completions);
+  // The same, but waits until it has filled `completions` or no put is pending.
+  [[nodiscard]] std::size_t wait_for_completions(std::span<PutCompletion> completions);
+  // Returns the number of submitted puts whose completions have not been collected.
+  [[nodiscard]] std::size_t get_pending_put_count() const;
 
   // Waits up to `timeout` (not at all inside a read section) and then fails with `timeout`. Locks
   // are not reentrant, and their names are separate from those of values. The wait for a fenced

@@ -11,6 +11,7 @@ struct rackpool_session : rackpool::Session {
   // Scratch for one batch. The vectors only grow.
   std::vector<rackpool::Lookup> lookups;
   std::vector<rackpool::Write> writes;
+  std::vector<rackpool::PutCompletion> completions;
 };
 struct rackpool_lock : rackpool::Lock {};
 // NOLINTEND(readability-identifier-naming)
@@ -119,10 +120,11 @@ void store_result(const Result<ValueInfo>& result, rackpool_lookup& lookup) {
   lookup.code = result ? RACKPOOL_OK : static_cast<rackpool_code>(result.error().code);
 }
 
-void store_result(const Result<Version>& result, rackpool_write& write) {
+// `output` is a rackpool_write or a rackpool_completion.
+void store_result(const Result<Version>& result, auto& output) {
   const Version version = result.value_or(kAbsent);
-  write.version = {version.writer, version.sequence};
-  write.code = result ? RACKPOOL_OK : static_cast<rackpool_code>(result.error().code);
+  output.version = {version.writer, version.sequence};
+  output.code = result ? RACKPOOL_OK : static_cast<rackpool_code>(result.error().code);
 }
 
 // Calls `operation` of `session` on the `count` converted `elements`. A null pointer in any of them
@@ -150,6 +152,29 @@ rackpool_code run_batch(rackpool_session* session, Element* elements, std::size_
     Status status = (session->*operation)(requests);
     for (std::size_t index = 0; index < count; ++index)
       store_result(requests[index].result, elements[index]);
+    return status;
+  });
+}
+
+rackpool_code collect_completions(rackpool_session* session, rackpool_completion* completions,
+                                  std::size_t capacity, std::size_t* completion_count,
+                                  std::size_t (Session::*collect)(std::span<PutCompletion>)) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(completion_count));
+    *completion_count = 0;
+    RACKPOOL_TRY(check_not_null(session));
+    RACKPOOL_TRY(check_buffer(completions, capacity));
+    const std::size_t max_count = std::min(capacity, session->get_pending_put_count());
+    if (session->completions.size() < max_count) session->completions.resize(max_count);
+    *completion_count = (session->*collect)({session->completions.data(), max_count});
+    Status status;
+    for (std::size_t index = 0; index < *completion_count; ++index) {
+      PutCompletion& completion = session->completions[index];
+      completions[index].tag = completion.tag;
+      store_result(completion.result, completions[index]);
+      if (status && !completion.result)
+        status = tl::unexpected(std::move(completion.result.error()));
+    }
     return status;
   });
 }
@@ -263,6 +288,32 @@ rackpool_code rackpool_put_batch(rackpool_session* session, rackpool_write* writ
 rackpool_code rackpool_put_atomic(rackpool_session* session, rackpool_write* writes,
                                   size_t write_count) {
   return run_batch(session, writes, write_count, &rackpool_session::writes, &Session::put_atomic);
+}
+
+rackpool_code rackpool_put_async(rackpool_session* session, const rackpool_write* write,
+                                 uint64_t tag) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(session, write));
+    Write converted;
+    if (!KeyConverter().convert_key(write->key, converted.key) ||
+        !convert_request(*write, converted))
+      return make_null_error();
+    session->put_async(converted, tag);
+    return {};
+  });
+}
+
+rackpool_code rackpool_poll_completions(rackpool_session* session, rackpool_completion* completions,
+                                        size_t capacity, size_t* completion_count) {
+  return collect_completions(session, completions, capacity, completion_count,
+                             &Session::poll_completions);
+}
+
+rackpool_code rackpool_wait_for_completions(rackpool_session* session,
+                                            rackpool_completion* completions, size_t capacity,
+                                            size_t* completion_count) {
+  return collect_completions(session, completions, capacity, completion_count,
+                             &Session::wait_for_completions);
 }
 
 rackpool_code rackpool_erase(rackpool_session* session, const rackpool_key* key) {

@@ -71,7 +71,7 @@ ReadSection::ReadSection(detail::SessionState& session) : session_(session) {
 ReadSection::~ReadSection() {
   if (session_.is_inherited()) return;
   session_.get_sections().leave();
-  session_.get_writer().finish_deferred_wait();
+  session_.finish_deferred_wait();
 }
 
 Result<ObjectView> ReadSection::find(Key key) & {
@@ -198,6 +198,22 @@ Status Session::put_atomic(std::span<Write> writes) {
 Status Session::erase(Key key, std::optional<Version> expected) {
   RACKPOOL_TRY(state_->check_process());
   return state_->get_writer().erase_value(key, expected);
+}
+
+void Session::put_async(const Write& write, std::uint64_t tag) {
+  state_->get_put_queue().submit_put(write, tag);
+}
+
+std::size_t Session::poll_completions(std::span<PutCompletion> completions) {
+  return state_->get_put_queue().collect_completions(completions);
+}
+
+std::size_t Session::wait_for_completions(std::span<PutCompletion> completions) {
+  return state_->get_put_queue().collect_completions(completions);
+}
+
+std::size_t Session::get_pending_put_count() const {
+  return state_->get_put_queue().get_pending_count();
 }
 
 bool detail::Access::is_direct(Session& session) {

@@ -31,7 +31,10 @@ SessionState::SessionState(std::shared_ptr<Member> member, SectionTable::Slot& s
               member_->tuning.uses_stamps, member_->damage),
       writer_(*member_, sections_) {}
 
-SessionState::~SessionState() { RACKPOOL_ASSERT(!sections_.is_open()); }
+SessionState::~SessionState() {
+  RACKPOOL_ASSERT(!sections_.is_open());
+  put_queue_.finish_puts();
+}
 
 void SessionState::begin_read() {
   member_->port.register_thread();

@@ -8,6 +8,7 @@
 #include "core/index/index_reader.h"
 #include "core/index/transaction_pause.h"
 #include "core/node/member.h"
+#include "core/node/put_queue.h"
 #include "core/node/session_writer.h"
 
 namespace rackpool::detail {
@@ -22,7 +23,14 @@ class SessionState : public ProcessLocalState<SessionState> {
   [[nodiscard]] Member& get_member() const { return *member_; }
   [[nodiscard]] const std::shared_ptr<Member>& share_member() const { return member_; }
   [[nodiscard]] SectionStack& get_sections() { return sections_; }
-  [[nodiscard]] SessionWriter& get_writer() { return writer_; }
+  // Finishes the asynchronous puts first, so that the session's writes keep their order.
+  [[nodiscard]] SessionWriter& get_writer() {
+    put_queue_.finish_puts();
+    return writer_;
+  }
+  [[nodiscard]] PutQueue& get_put_queue() { return put_queue_; }
+  // As in Committer.
+  void finish_deferred_wait() { writer_.finish_deferred_wait(); }
 
   [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
   // The same, but the lookups may see a part of a transaction. The objects in `found` stay readable
@@ -51,6 +59,7 @@ class SessionState : public ProcessLocalState<SessionState> {
   SectionStack sections_;
   IndexReader reader_;
   SessionWriter writer_;
+  PutQueue put_queue_{writer_, *this};
   // As loaded before the current call, and whether they had changed then.
   ChangeCounts known_counts_;
   bool are_counts_changing_ = true;
