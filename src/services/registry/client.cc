@@ -1,6 +1,7 @@
 #include "services/registry/client.h"
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "core/base/runtime.h"
 #include "services/registry/endpoint_client.h"
 #include "services/registry/parallel_download.h"
@@ -386,6 +387,38 @@ struct Client::State {
                          concatenate("indexes nest deeper than ", kMaxIndexDepth, " levels")});
   }
 
+  // A list that no endpoint has is empty.
+  Result<std::vector<Referrer>> fetch_referrers(const Repository& repository,
+                                                const Keychain& keychain,
+                                                const std::string& resource,
+                                                std::string_view artifact_type,
+                                                const std::stop_token& stop_token) {
+    RACKPOOL_ASSIGN(endpoints, list_endpoints(options, repository.registry));
+    // Without a tenant, the repository is the unit of fairness.
+    TextLimiter::Permit permit(text_limiter, repository.to_string());
+    Result<std::vector<Referrer>> referrers;
+    for (const Endpoint& endpoint : endpoints) {
+      DocumentDownload download({.accepted_types = std::string(kImageIndexType),
+                                 .max_bytes = kMaxManifestBytes,
+                                 .wait_for_memory = [&](std::size_t size) {
+                                   return size <= ParseLimiter::kMaxSmallDocumentBytes ||
+                                          permit.acquire(stop_token);
+                                 }});
+      const auto result = endpoint_client.attempt_request(
+          endpoint, {repository, keychain, resource, download, stop_token});
+      metadata_bytes += download.get_received_bytes();
+      if (result) {
+        const std::string text = download.take_text();
+        referrers = parse_limiter.run_parser(permit.get_tenant(), text.size(), stop_token,
+                                             [&] { return parse_referrers(text, artifact_type); });
+        if (referrers && !referrers->empty()) break;
+      } else if (result.error().error.code != ErrorCode::not_found) {
+        referrers = tl::unexpected(result.error().error);
+      }
+    }
+    return referrers;
+  }
+
   static tl::unexpected<Error> reject_image(const ResolvedImage& image, const Error& error) {
     return tl::unexpected(add_context("image " + image.reference.to_string(), error));
   }
@@ -437,6 +470,25 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
   }
   image.runtime_config = std::move(config->runtime_config);
   return image;
+}
+
+Result<std::vector<Referrer>> Client::list_referrers(const Repository& repository,
+                                                     const Keychain& keychain,
+                                                     const Digest& subject,
+                                                     std::string_view artifact_type,
+                                                     const std::stop_token& stop_token) {
+  const std::array resources{concatenate("referrers/", subject.to_string(),
+                                         "?artifactType=", encode_url_component(artifact_type)),
+                             "manifests/" + make_referrers_tag(subject)};
+  std::array<std::vector<Referrer>, 2> lists;
+  const Status status = run_in_parallel(lists.size(), lists.size(), [&](std::size_t index) {
+    return state_
+        ->fetch_referrers(repository, keychain, resources[index], artifact_type, stop_token)
+        .map([&](std::vector<Referrer> list) { lists[index] = std::move(list); });
+  });
+  std::ranges::move(lists[1], std::back_inserter(lists[0]));
+  if (lists[0].empty()) RACKPOOL_TRY(status);
+  return std::move(lists[0]);
 }
 
 Status Client::stream_blob(const Repository& repository, const Keychain& keychain,

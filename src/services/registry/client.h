@@ -18,6 +18,7 @@
 #include "services/registry/keychain.h"
 #include "services/registry/manifest.h"
 #include "services/registry/reference.h"
+#include "services/registry/referrers.h"
 
 namespace rackpool::registry {
 
@@ -80,6 +81,13 @@ class Client {
                                                     const std::stop_token& stop_token = {},
                                                     const DocumentCache* cache = nullptr,
                                                     const std::string& tenant = {});
+
+  // Returns the referrers of `subject` that have `artifact_type`: the first page of the referrers
+  // API and the list under the fallback tag, which it requests concurrently. Each endpoint gets one
+  // attempt. It fails if one list cannot be read and the other has no such referrer.
+  [[nodiscard]] Result<std::vector<Referrer>> list_referrers(
+      const Repository& repository, const Keychain& keychain, const Digest& subject,
+      std::string_view artifact_type, const std::stop_token& stop_token = {});
 
   // Delivers exactly `blob.size` bytes or fails. The caller verifies the digest, so that it can
   // hash on another thread. Without `retries_mirrors`, a mirror's transient failure is an

@@ -209,7 +209,9 @@ Attempt<EndpointClient::Reply> EndpointClient::fetch_resource(const Endpoint& en
   first_request.header_timeout_factor = request.header_timeout_factor;
   first_request.url.target += request.repository.path + "/" + request.resource;
   if (endpoint.is_mirror) {
-    first_request.url.target += "?ns=" + encode_url_component(request.repository.registry);
+    const bool has_query = request.resource.find('?') != std::string::npos;
+    first_request.url.target +=
+        (has_query ? "&ns=" : "?ns=") + encode_url_component(request.repository.registry);
   }
   return follow_redirects(std::move(first_request), [&](const HttpRequest& http_request) {
     return send_with_authorization(endpoint, request, http_request);

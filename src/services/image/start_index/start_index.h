@@ -17,9 +17,10 @@
 namespace rackpool::image {
 
 // Uncompressed bytes between the checkpoints of an index's tables, where the layer permits.
-inline constexpr std::uint64_t kIndexCheckpointIntervalBytes = 1 << 20;
+inline constexpr std::uint64_t kIndexCheckpointIntervalBytes = 256 << 10;
 // The limit of the pages in one frame of a start pack.
 inline constexpr std::uint64_t kMaxPackFrameBytes = 1 << 20;
+inline constexpr std::uint64_t kMaxPackFrameCount = 1 << 16;
 
 struct IndexedLayer {
   // Of the layer's compressed table, in the tables blob.

@@ -14,19 +14,6 @@ namespace {
 // containerd ignores every other encoding of extended attributes and ACLs.
 constexpr std::string_view kXattrPrefix = "SCHILY.xattr.";
 
-// An image must not set trusted.*, which controls overlayfs. Local file systems reject every other
-// name outside this list.
-bool is_xattr_permitted(std::string_view name) {
-  return name.starts_with("user.") || name.starts_with("security.") || name == kAccessAclName ||
-         name == kDefaultAclName;
-}
-
-// containerd reads only the path of a whiteout, or of an entry for the root.
-bool is_type_ignored(std::string_view path) {
-  const auto names = normalize_path(path);
-  return names.empty() || names.back().starts_with(".wh.");
-}
-
 class ArchiveReader {
  public:
   ArchiveReader(const StreamSource& source, PageCutter& cutter, const ImageLimits& limits,
@@ -176,6 +163,16 @@ class ArchiveReader {
 };
 
 }  // namespace
+
+bool is_xattr_permitted(std::string_view name) {
+  return name.starts_with("user.") || name.starts_with("security.") || name == kAccessAclName ||
+         name == kDefaultAclName;
+}
+
+bool is_type_ignored(std::string_view path) {
+  const auto names = normalize_path(path);
+  return names.empty() || names.back().starts_with(".wh.");
+}
 
 Status read_archive(const StreamSource& source, PageCutter& cutter, const ImageLimits& limits,
                     ArchiveListing& listing) {

@@ -34,6 +34,12 @@ struct ArchiveListing {
   StringSection strings;
 };
 
+// An image must not set trusted.*, which controls overlayfs. Local file systems reject every other
+// name that this refuses.
+[[nodiscard]] bool is_xattr_permitted(std::string_view name);
+// containerd reads only the path of a whiteout, or of an entry for the root.
+[[nodiscard]] bool is_type_ignored(std::string_view path);
+
 // Reads `source` to its end, and passes the contents of regular files to `cutter`. `source` may
 // read `listing`, which grows with each entry.
 [[nodiscard]] Status read_archive(const StreamSource& source, PageCutter& cutter,
