@@ -143,6 +143,14 @@ rackpool_code rackpool_scan(rackpool_session* session, const rackpool_scan_optio
 rackpool_code rackpool_put(rackpool_session* session, const rackpool_key* key, const void* value,
                            size_t value_size, const rackpool_version* expected_version,
                            rackpool_version* new_version);
+// The same, but the value expires after `time_to_live_ms`, which must be positive.
+rackpool_code rackpool_put_expiring(rackpool_session* session, const rackpool_key* key,
+                                    const void* value, size_t value_size, int64_t time_to_live_ms,
+                                    const rackpool_version* expected_version,
+                                    rackpool_version* new_version);
+// Stores -1 for a value that never expires.
+rackpool_code rackpool_get_time_to_live(rackpool_session* session, const rackpool_key* key,
+                                        int64_t* time_to_live_ms);
 // Saves each write on its own, sets the `code` of each, and returns the first that is not
 // RACKPOOL_OK.
 rackpool_code rackpool_put_batch(rackpool_session* session, rackpool_write* writes,

@@ -27,11 +27,13 @@ class SessionState;
 struct ValueInfo {
   std::size_t size = 0;
   Version version;
+  ExpiryTime expiry = ExpiryTime::never;
 };
 
 struct VersionedValue {
   std::string value;
   Version version;
+  ExpiryTime expiry = ExpiryTime::never;
 };
 
 // Which values a scan visits.
@@ -71,6 +73,7 @@ struct Write {
   std::optional<Version> expected;
   // Set by the call: the new version, or why this write failed.
   Result<Version> result;
+  ExpiryTime expiry = ExpiryTime::never;
 };
 
 // The result of one Session::put_async.
@@ -96,6 +99,7 @@ class ObjectView {
 
   [[nodiscard]] std::size_t get_size() const { return fields_.info.size; }
   [[nodiscard]] Version get_version() const { return fields_.info.version; }
+  [[nodiscard]] ExpiryTime get_expiry() const { return fields_.info.expiry; }
   // Fills `output` from `offset`. The range must lie inside the value.
   [[nodiscard]] Status load(std::size_t offset, MutableBytes output) const;
 
@@ -196,9 +200,11 @@ class Session {
   [[nodiscard]] Result<Draft> allocate(Key key, std::size_t value_size);
   // Makes the draft the key's value. It is saved when the call returns. With `expected`, fails
   // with `conflict` unless that is the current version.
-  [[nodiscard]] Result<Version> publish(Draft draft, std::optional<Version> expected = {});
+  [[nodiscard]] Result<Version> publish(Draft draft, std::optional<Version> expected = {},
+                                        ExpiryTime expiry = ExpiryTime::never);
   // Allocates, stores and publishes.
-  [[nodiscard]] Result<Version> put(Key key, Bytes value, std::optional<Version> expected = {});
+  [[nodiscard]] Result<Version> put(Key key, Bytes value, std::optional<Version> expected = {},
+                                    ExpiryTime expiry = ExpiryTime::never);
   // Performs each of `writes` as its own `put`, in far fewer round trips, and sets each result.
   // Writes to one key take effect in order. If any write has failed, returns the first such error.
   [[nodiscard]] Status put_batch(std::span<Write> writes);
@@ -223,6 +229,12 @@ class Session {
   [[nodiscard]] std::size_t wait_for_completions(std::span<PutCompletion> completions);
   // Returns the number of submitted puts whose completions have not been collected.
   [[nodiscard]] std::size_t get_pending_put_count() const;
+
+  // Returns the time `time_to_live` from now, which must be positive. From a value's expiry time
+  // on, its key is absent for every call. Each write sets the expiry anew; to keep it, pass it on.
+  [[nodiscard]] Result<ExpiryTime> compute_expiry(Duration time_to_live);
+  // Returns how long remains until `expiry`: at least zero, and Duration::max() for `never`.
+  [[nodiscard]] Duration get_time_to_live(ExpiryTime expiry);
 
   // Waits up to `timeout` (not at all inside a read section) and then fails with `timeout`. Locks
   // are not reentrant, and their names are separate from those of values. The wait for a fenced

@@ -49,6 +49,9 @@ struct Version {
 // The version of a key that has no value. Publishing on this condition inserts only.
 inline constexpr Version kAbsent{};
 
+// When a value expires, in milliseconds of its pool's time; see Session::compute_expiry.
+enum class ExpiryTime : std::uint64_t { never = 0 };
+
 enum class CacheMode {
   fast,
   // Also writes back, retains and speculatively fills lines at every point that hardware may.

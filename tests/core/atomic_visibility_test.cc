@@ -81,7 +81,7 @@ TEST_F(AtomicVisibilityTest, EveryAmendedScanFindsAMovingValueUnderOneKey) {
   const std::jthread thread = start_moves();
   for (int count = 0; (count < 200 || move_count_ < 2000) && !HasFailure(); ++count) {
     std::map<std::string, std::size_t> sizes;
-    ScanAmender amender(*reader_, "tenant", [&](Key key, std::optional<Bytes> value) {
+    ScanAmender amender(*reader_, "tenant", [&](Key key, std::optional<Bytes> value, ExpiryTime) {
       sizes[std::string(key.name)] = value.value_or(Bytes()).size();
       return Status();
     });
@@ -98,7 +98,7 @@ TEST_F(AtomicVisibilityTest, EveryAmendedScanFindsAMovingValueUnderOneKey) {
 }
 
 TEST_F(AtomicVisibilityTest, StalledAmenderIsFencedAndReleasesTheWriters) {
-  ScanAmender amender(*reader_, "", [](Key, std::optional<Bytes>) { return Status(); });
+  ScanAmender amender(*reader_, "", [](Key, std::optional<Bytes>, ExpiryTime) { return Status(); });
   ASSERT_THAT(amender.start(), IsOk());
   while (move_count_ < 100) ASSERT_NO_FATAL_FAILURE(move_token());
   EXPECT_THAT(amender.finish(), FailsWith(ErrorCode::fenced));
@@ -106,7 +106,7 @@ TEST_F(AtomicVisibilityTest, StalledAmenderIsFencedAndReleasesTheWriters) {
 
 TEST_F(AtomicVisibilityTest, SlowAmenderFailsInsteadOfAnAtomicPublish) {
   // Each amendment takes one section of 200 ms, and all of them exceed the writer's timeout.
-  ScanAmender amender(*reader_, "", [](Key, std::optional<Bytes>) {
+  ScanAmender amender(*reader_, "", [](Key, std::optional<Bytes>, ExpiryTime) {
     std::this_thread::sleep_for(200ms);
     return Status();
   });
@@ -122,7 +122,7 @@ TEST_F(AtomicVisibilityTest, SlowAmenderFailsInsteadOfAnAtomicPublish) {
 
 TEST_F(AtomicVisibilityTest, VisitorThatBecomesSlowDuringALargeBatchIsNotFenced) {
   std::size_t visit_count = 0;
-  ScanAmender amender(*reader_, "", [&](Key, std::optional<Bytes>) {
+  ScanAmender amender(*reader_, "", [&](Key, std::optional<Bytes>, ExpiryTime) {
     if (++visit_count > 32) std::this_thread::sleep_for(50ms);
     return Status();
   });
@@ -152,7 +152,7 @@ TEST_F(AtomicVisibilityTest, RemovedFollowerLeavesItsSuccessorRegistered) {
 
 TEST_F(AtomicVisibilityTest, AmendmentsHoldTheLatestValuesOfTheSelectedTenant) {
   std::map<std::string, std::optional<std::size_t>> sizes;
-  ScanAmender amender(*reader_, "tenant", [&](Key key, std::optional<Bytes> value) {
+  ScanAmender amender(*reader_, "tenant", [&](Key key, std::optional<Bytes> value, ExpiryTime) {
     sizes[std::string(key.name)] = value ? std::optional(value->size()) : std::nullopt;
     return Status();
   });

@@ -56,13 +56,14 @@ TEST_F(LostDescriptorTest, AmenderFailsAfterTheLossOfAnyPageOfClaimableDescripto
       get_status_offset(layout, 1 + get_claimable_descriptor_count(layout));
   for (PoolOffset begin = get_control_offset(layout, 0); begin < table_end;) {
     const PoolOffset end{round_up(to_integer(begin) + 1, kDevicePageBytes)};
-    ScanAmender amender(*reader_, "", [](Key, std::optional<Bytes>) { return Status(); });
+    ScanAmender amender(*reader_, "",
+                        [](Key, std::optional<Bytes>, ExpiryTime) { return Status(); });
     ASSERT_THAT(amender.start(), IsOk());
     publish_group();
     zero_range(std::exchange(begin, end), std::min(end, layout.pin_planes));
     EXPECT_THAT(amender.finish(), FailsWith(ErrorCode::unavailable)) << to_integer(end);
   }
-  ScanAmender amender(*reader_, "", [](Key, std::optional<Bytes>) { return Status(); });
+  ScanAmender amender(*reader_, "", [](Key, std::optional<Bytes>, ExpiryTime) { return Status(); });
   ASSERT_THAT(amender.start(), IsOk());
   publish_group();
   EXPECT_THAT(amender.finish(), IsOk());

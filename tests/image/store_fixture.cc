@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <csignal>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "core/base/errors.h"
@@ -13,6 +14,7 @@
 #include "services/image/storage/pool_access.h"
 #include "services/registry/base64.h"
 #include "services/support/file_replacement.h"
+#include "services/support/files.h"
 #include "support/wait_until.h"
 
 namespace rackpool::image::testing {
@@ -165,11 +167,18 @@ std::size_t StoreFixture::count_files(std::size_t index, const char* name) const
 }
 
 std::size_t StoreFixture::count_records(std::size_t index) const {
-  // The store has the database locked. A checkpoint between the two copies makes them inconsistent.
-  const TemporaryDirectory copy;
+  // The store has the database locked, and may write or truncate either file during a read.
   const std::filesystem::path path = directory_ / std::to_string(index) / "records.db";
-  for (const std::string suffix : {"", "-wal"})
-    std::filesystem::copy_file(path.native() + suffix, copy.get_path() / ("copy" + suffix));
+  const auto read_files = [&] {
+    return std::array{daemon::read_file(path).value_or(""),
+                      daemon::read_file(path.native() + "-wal").value_or("")};
+  };
+  std::array contents = read_files();
+  for (std::array previous = read_files(); previous != contents;)
+    previous = std::exchange(contents, read_files());
+  const TemporaryDirectory copy;
+  std::ofstream(copy.get_path() / "copy") << contents[0];
+  std::ofstream(copy.get_path() / "copy-wal") << contents[1];
   const auto database = Database::open(copy.get_path() / "copy", std::array{""});
   if (!database) return SIZE_MAX;
   const auto rows = (*database)->query_rows("SELECT count(*) FROM images");

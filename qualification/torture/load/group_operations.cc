@@ -86,15 +86,16 @@ void ValueOperations::run_export() {
   };
   SeenValues values(keys.size());
   std::vector<bool> is_amended(keys.size());
-  ScanAmender amender(session_.get_session(), "", [&](Key key, std::optional<Bytes> bytes) {
-    const std::size_t index = find_key(key);
-    if (index == keys.size()) return Status();
-    Record read = session_.begin_call(RecordKind::read, keys[index]);
-    values[index] =
-        bytes ? session_.complete_read(read, ValueInfo{bytes->size()}, *bytes) : std::nullopt;
-    is_amended[index] = true;
-    return Status();
-  });
+  ScanAmender amender(
+      session_.get_session(), "", [&](Key key, std::optional<Bytes> bytes, ExpiryTime) {
+        const std::size_t index = find_key(key);
+        if (index == keys.size()) return Status();
+        Record read = session_.begin_call(RecordKind::read, keys[index]);
+        values[index] =
+            bytes ? session_.complete_read(read, ValueInfo{bytes->size()}, *bytes) : std::nullopt;
+        is_amended[index] = true;
+        return Status();
+      });
   // The scan counts as a read of each key.
   std::vector<Record> reads(keys.size(), session_.begin_call(RecordKind::read));
   for (std::size_t i = 0; i < keys.size(); ++i) {

@@ -49,6 +49,11 @@ class Runtime {
 
   // A monotonic clock, never negative. Clocks of different nodes are unrelated.
   [[nodiscard]] virtual TimePoint get_time() = 0;
+  // The same, but it includes suspensions, and processes with the same non-zero boot id share it.
+  [[nodiscard]] virtual Duration get_uptime() { return get_time().time_since_epoch(); }
+  [[nodiscard]] virtual std::uint64_t get_boot_id() { return 0; }
+  // The time since the Unix epoch. It may be wrong, and may jump.
+  [[nodiscard]] virtual Duration get_wall_time() { return {}; }
   // The processor time of all threads of the process.
   [[nodiscard]] virtual Duration get_processor_time() { return {}; }
   // Spins for `duration`, and returns the share of one core that the process received, at most 1.

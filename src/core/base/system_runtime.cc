@@ -5,9 +5,12 @@
 
 #include <cerrno>
 #include <climits>
+#include <fstream>
 #include <random>
+#include <sstream>
 #include <thread>
 
+#include "core/base/hash.h"
 #include "core/base/runtime.h"
 
 namespace rackpool {
@@ -51,6 +54,23 @@ class SystemThread final : public Thread {
 class SystemRuntime final : public Runtime {
  public:
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
+
+  Duration get_uptime() override {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  }
+
+  // A time namespace shifts the uptime, and the clones of a virtual machine share its boot id.
+  std::uint64_t get_boot_id() override {
+    std::ostringstream identity;
+    if (!(identity << std::ifstream("/proc/sys/kernel/random/boot_id").rdbuf())) return 0;
+    identity << std::ifstream("/proc/sys/kernel/hostname").rdbuf()
+             << std::ifstream("/proc/self/timens_offsets").rdbuf();
+    return hash_text(identity.view(), 0);
+  }
+
+  Duration get_wall_time() override { return std::chrono::system_clock::now().time_since_epoch(); }
 
   Duration get_processor_time() override {
     return std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>>(std::clock());

@@ -179,6 +179,23 @@ rackpool_code collect_completions(rackpool_session* session, rackpool_completion
   });
 }
 
+rackpool_code put_value(rackpool_session* session, const rackpool_key* key, const void* value,
+                        std::size_t value_size, std::optional<Duration> time_to_live,
+                        const rackpool_version* expected_version, rackpool_version* new_version) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(session));
+    RACKPOOL_TRY(check_buffer(value, value_size));
+    RACKPOOL_ASSIGN(name, convert_key(key));
+    RACKPOOL_ASSIGN(expiry,
+                    time_to_live ? session->compute_expiry(*time_to_live) : ExpiryTime::never);
+    const Bytes bytes(static_cast<const std::byte*>(value), value_size);
+    RACKPOOL_ASSIGN(version,
+                    session->put(name, bytes, convert_condition(expected_version), expiry));
+    if (new_version != nullptr) *new_version = {version.writer, version.sequence};
+    return {};
+  });
+}
+
 Status join_pool(const PoolLocation& location, rackpool_node** output) {
   RACKPOOL_TRY(check_not_null(output));
   *output = nullptr;
@@ -269,13 +286,27 @@ rackpool_code rackpool_scan(rackpool_session* session, const rackpool_scan_optio
 rackpool_code rackpool_put(rackpool_session* session, const rackpool_key* key, const void* value,
                            size_t value_size, const rackpool_version* expected_version,
                            rackpool_version* new_version) {
+  return put_value(session, key, value, value_size, std::nullopt, expected_version, new_version);
+}
+
+rackpool_code rackpool_put_expiring(rackpool_session* session, const rackpool_key* key,
+                                    const void* value, size_t value_size, int64_t time_to_live_ms,
+                                    const rackpool_version* expected_version,
+                                    rackpool_version* new_version) {
+  return put_value(session, key, value, value_size,
+                   convert_timeout(std::max<int64_t>(time_to_live_ms, 0)), expected_version,
+                   new_version);
+}
+
+rackpool_code rackpool_get_time_to_live(rackpool_session* session, const rackpool_key* key,
+                                        int64_t* time_to_live_ms) {
   return run_operation([&]() -> Status {
-    RACKPOOL_TRY(check_not_null(session));
-    RACKPOOL_TRY(check_buffer(value, value_size));
+    RACKPOOL_TRY(check_not_null(session, time_to_live_ms));
     RACKPOOL_ASSIGN(name, convert_key(key));
-    const Bytes bytes(static_cast<const std::byte*>(value), value_size);
-    RACKPOOL_ASSIGN(version, session->put(name, bytes, convert_condition(expected_version)));
-    if (new_version != nullptr) *new_version = {version.writer, version.sequence};
+    RACKPOOL_ASSIGN(info, session->get(name, {}));
+    *time_to_live_ms = info.expiry == ExpiryTime::never
+                           ? -1
+                           : session->get_time_to_live(info.expiry) / std::chrono::milliseconds(1);
     return {};
   });
 }

@@ -127,6 +127,10 @@ void IndexReader::describe_failures() {
     lookup.result.emplace();
   }
   *lookup.result = {size, header.get_version(layout_)};
+  if (header.has_expiry) [[unlikely]] {
+    lookup.result->expiry = header.get_expiry(object.data());
+    has_found_expiry_ = true;
+  }
   trace_.digest += identity * header.is_atomic;
   if (!batch.found.empty()) [[unlikely]] {
     batch.found[index] = {slot, header, identity};

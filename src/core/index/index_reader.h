@@ -83,6 +83,12 @@ class IndexReader {
     return std::exchange(has_deferral_, false);
   }
 
+  // Returns whether lookups have found a value with an expiry time since the last call. The caller
+  // checks those times.
+  [[nodiscard]] bool take_found_expiry() {
+    return has_found_expiry_ && std::exchange(has_found_expiry_, false);
+  }
+
   // Fills `output` from `offset` of the object's value. The range lies inside the value.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
 
@@ -158,6 +164,7 @@ class IndexReader {
   std::size_t reserved_count_ = 0;
   std::size_t marker_count_ = 0;
   bool has_deferral_ = false;
+  bool has_found_expiry_ = false;
   TransactionTrace trace_;
   // Whether no slot has been loaded after `trace_.counts`.
   bool are_counts_current_ = false;

@@ -112,7 +112,7 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
     const Bytes prefix = load_prefix(port_, slot, prefix_);
     if (const auto header = match_object(probe, slot, prefix)) {
       return Occupant{header->get_version(layout_), header->is_unconditional != 0,
-                      header->is_atomic != 0};
+                      header->is_atomic != 0, header->get_expiry(prefix.data())};
     }
     if (identify_object(layout_, slot, prefix)) return std::nullopt;
   }
@@ -129,11 +129,13 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
                          Slot(attempt.pair_words[attempt.position]), attempt.first_prefix))
         [[likely]] {
       attempt.version.emplace(header.get_version(layout_));
+      attempt.expiry = header.get_expiry(attempt.first_prefix.data());
       attempt.replaces_atomic_version = header.is_atomic != 0;
       return;
     }
   }
   attempt.version = kAbsent;
+  attempt.expiry = ExpiryTime::never;
   attempt.replaces_atomic_version = false;
   attempt.destroyed_positions = 0;
   for (std::uint32_t matches = attempt.matches; matches != 0; matches &= matches - 1) {
@@ -149,9 +151,17 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
     }
     attempt.position = position;
     attempt.version = occupant->version;
+    attempt.expiry = occupant->expiry;
     attempt.replaces_atomic_version = occupant->is_atomic;
     if (occupant->version) return;
   }
+}
+
+bool IndexWriter::has_expired_occupant(const Attempt& attempt) {
+  if (attempt.expiry == ExpiryTime::never) return false;
+  // The clock may take a round trip.
+  budget_.start_timer();
+  return clock_.has_expired(attempt.expiry);
 }
 
 bool IndexWriter::is_key_lost(const Attempt& attempt) const {
@@ -179,6 +189,11 @@ bool IndexWriter::is_key_lost(const Attempt& attempt) const {
   }
 
   const bool is_erase = commit.object.is_empty();
+  if (is_erase || commit.expected) {
+    const bool has_expired = has_expired_occupant(attempt);
+    if (has_expired != commit.needs_expired_version)
+      return has_expired ? Outcome::expired : Outcome::not_found;
+  }
   if (attempt.is_insert() && (is_erase || commit.expected)) {
     if (is_key_lost(attempt)) return Outcome::lost;
     if (is_erase) return Outcome::not_found;
@@ -224,7 +239,8 @@ void IndexWriter::check_conditions(std::span<Commit* const> commits) {
     if (budget_.is_exhausted()) break;
     Commit& commit = *attempt.commit;
     find_occupant(attempt);
-    if (!attempt.version || attempt.version == commit.expected) continue;
+    if (!attempt.version || attempt.version == commit.expected || has_expired_occupant(attempt))
+      continue;
     // A key that seems absent may be behind a marker, or lost.
     if (attempt.is_insert() &&
         (match_tag(attempt.get_words(), commit.probe.tag | Slot::kTentativeTag) != 0 ||

@@ -13,6 +13,7 @@
 #include "core/index/scratch.h"
 #include "core/index/section_budget.h"
 #include "core/index/transaction_table.h"
+#include "core/membership/pool_clock.h"
 
 namespace rackpool {
 
@@ -27,6 +28,8 @@ struct Commit {
     planned,
     retry,
     conflict,
+    // The outcome depends on a version that has expired. The caller erases that and retries.
+    expired,
     // The condition cannot be evaluated, because the current version is damaged.
     corrupt,
     // The key is absent, but its buckets have a damaged slot, so it may have had a value.
@@ -49,17 +52,21 @@ struct Commit {
   Slot unlinked;
   // False if the tenant is at its quota of keys.
   bool may_insert = true;
+  // Makes an erase end with `not_found` unless the version has expired.
+  bool needs_expired_version = false;
 };
 
 // Call it inside a read section. Any outcome but `committed` is valid only if `is_attached`
 // succeeds afterwards. One thread uses it at a time.
 class IndexWriter {
  public:
-  IndexWriter(Port& port, const Layout& layout, Runtime& runtime, bool supersedes_writes,
-              const DamageReporter& damage, const std::optional<InsertPlan>& insert_plan)
+  IndexWriter(Port& port, const Layout& layout, Runtime& runtime, PoolClock& clock,
+              bool supersedes_writes, const DamageReporter& damage,
+              const std::optional<InsertPlan>& insert_plan)
       : port_(port),
         layout_(layout),
         runtime_(runtime),
+        clock_(clock),
         supersedes_writes_(supersedes_writes),
         damage_(damage),
         insert_plan_(insert_plan),
@@ -101,6 +108,7 @@ class IndexWriter {
     // Set with its change: the position of the slot, and the version that it replaces, if readable.
     std::size_t position;
     std::optional<Version> version;
+    ExpiryTime expiry;
     bool replaces_atomic_version;
     // For an insert: those of `matches` that belong to a value whose key is unreadable.
     std::uint32_t destroyed_positions;
@@ -118,6 +126,7 @@ class IndexWriter {
     std::optional<Version> version;
     bool is_unconditional = false;
     bool is_atomic = true;
+    ExpiryTime expiry{};
   };
 
   void grow_scratch(std::size_t commit_count);
@@ -133,6 +142,7 @@ class IndexWriter {
   // For a key that its buckets lack: whether it may have had a slot that is damaged.
   [[nodiscard]] bool is_key_lost(const Attempt& attempt) const;
   void find_occupant(Attempt& attempt);
+  [[nodiscard]] bool has_expired_occupant(const Attempt& attempt);
   std::optional<Occupant> examine_slot(const Probe& probe, Slot slot);
   // Replaces the malformed tentative slots of the key's fingerprint with kLostSlot in the loaded
   // words, so that they are not cleared.
@@ -152,6 +162,7 @@ class IndexWriter {
   Port& port_;
   const Layout& layout_;
   Runtime& runtime_;
+  PoolClock& clock_;
   bool supersedes_writes_;
   const DamageReporter& damage_;
   // An import may set it before the first commit.

@@ -1,8 +1,9 @@
 // The bytes of an object.
 //
-//   small value: header | tenant | name | value | zeros to the end of the line
-//   large value: header | tenant | name | chunk checksums | zeros | value | zeros
+//   small value: header | expiry | tenant | name | value | zeros to the end of the line
+//   large value: header | expiry | tenant | name | chunk checksums | zeros | value | zeros
 //
+// Only a value that expires has the expiry word. The header and that word each hold a check of it.
 // The header's check covers the key, the header and the object's address, so an object's identity
 // is known even when its value is damaged, and a copy at the wrong address is damage. Each value
 // checksum covers the key, the version and one chunk.
@@ -17,6 +18,8 @@
 namespace rackpool {
 
 inline constexpr std::size_t kChunkBytes = 4096;
+inline constexpr int kExpiryBits = 47;
+inline constexpr ExpiryTime kMaxExpiry{(std::uint64_t{1} << kExpiryBits) - 1};
 
 struct [[gnu::may_alias, gnu::packed]] ObjectHeader {
   // Of a small value. Zero for a large one.
@@ -30,9 +33,8 @@ struct [[gnu::may_alias, gnu::packed]] ObjectHeader {
   std::uint64_t is_unconditional : 1;
   // Whether a transaction published it.
   std::uint64_t is_atomic : 1;
-  // Reserved, and zero so far: whether an expiry time in the pool's time follows the header.
   std::uint64_t has_expiry : 1;
-  std::uint64_t unused : 17;
+  std::uint64_t expiry_check : 64 - kExpiryBits;
   std::uint64_t sequence;
 
   // `object` is in private memory.
@@ -56,11 +58,45 @@ struct [[gnu::may_alias, gnu::packed]] ObjectHeader {
     std::memcpy(reinterpret_cast<std::byte*>(this) + kWordBytes, &sizes, kWordBytes);
     std::memcpy(reinterpret_cast<std::byte*>(this) + 2 * kWordBytes, &origin, kWordBytes);
   }
+  // Call it after `set_fields`. `expiry` is from 1 to kMaxExpiry.
+  void set_expiry(ExpiryTime expiry) {
+    has_expiry = 1;
+    expiry_check = hash_expiry(expiry);
+  }
+  // `object` has at least one line.
+  [[nodiscard]] ExpiryTime get_expiry(const std::byte* object) const {
+    return ExpiryTime{has_expiry ? load_expiry_word(object) & to_integer(kMaxExpiry) : 0};
+  }
+  [[nodiscard]] bool is_expiry_intact(const std::byte* object) const {
+    if (!has_expiry) [[likely]] {
+      return true;
+    }
+    const ExpiryTime expiry = get_expiry(object);
+    return load_expiry_word(object) == encode_expiry(expiry) &&
+           expiry_check == hash_expiry(expiry) << kExpiryBits >> kExpiryBits;
+  }
+  [[nodiscard]] static std::uint64_t encode_expiry(ExpiryTime expiry) {
+    return to_integer(expiry) | (hash_expiry(expiry) & ~to_integer(kMaxExpiry));
+  }
+  [[nodiscard]] static std::uint64_t hash_expiry(ExpiryTime expiry) {
+    return mix_bits(~to_integer(expiry));
+  }
+  [[nodiscard]] static std::uint64_t load_expiry_word(const std::byte* object) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, object + sizeof(ObjectHeader), kWordBytes);
+    return word;
+  }
+
   [[nodiscard]] bool is_large() const { return value_size > kChunkBytes; }
-  [[nodiscard]] std::size_t get_key_end() const { return sizeof *this + tenant_size + name_size; }
+  [[nodiscard]] std::size_t get_key_position() const {
+    return sizeof *this + has_expiry * kWordBytes;
+  }
+  [[nodiscard]] std::size_t get_key_end() const {
+    return get_key_position() + tenant_size + name_size;
+  }
   // `object` has at least `get_key_end()` bytes.
   [[nodiscard]] Key get_key(const std::byte* object) const {
-    const auto* tenant = reinterpret_cast<const char*>(object) + sizeof *this;
+    const auto* tenant = reinterpret_cast<const char*>(object) + get_key_position();
     return {{tenant, tenant_size}, {tenant + tenant_size, name_size}};
   }
   [[nodiscard]] std::size_t get_table_position() const {
@@ -108,14 +144,16 @@ static_assert(sizeof(ObjectHeader) == 32);
 
 // The lines that hold any header and key.
 inline constexpr std::size_t kMaxPrefixBytes =
-    round_up(sizeof(ObjectHeader) + kMaxTenantBytes + kMaxKeyBytes, kLineBytes);
+    round_up(sizeof(ObjectHeader) + kWordBytes + kMaxTenantBytes + kMaxKeyBytes, kLineBytes);
 // The largest block that can hold a small value.
 inline constexpr std::size_t kMaxSmallBlockBytes =
     get_block_bytes(get_size_class(kMaxPrefixBytes + kChunkBytes));
 
 // Returns a header with the sizes set.
-[[nodiscard]] inline ObjectHeader make_header(const Key& key, std::size_t value_size) {
+[[nodiscard]] inline ObjectHeader make_header(const Key& key, std::size_t value_size,
+                                              bool has_expiry = false) {
   ObjectHeader header{};
+  header.has_expiry = has_expiry;
   header.value_size = value_size;
   header.name_size = key.name.size();
   header.tenant_size = key.tenant.size();

@@ -40,7 +40,7 @@ namespace rackpool {
   if (RACKPOOL_MUTANT(skip_tenant_comparison)) stored.tenant = key.tenant;
   if (RACKPOOL_MUTANT(skip_checksums)) check = header.check;
   return is_equal_text(key.tenant, stored.tenant) && is_equal_text(key.name, stored.name) &&
-         header.check == check;
+         header.check == check && header.is_expiry_intact(object.data());
 }
 
 // Returns the header if `object` belongs to the key of `probe`.
@@ -71,7 +71,8 @@ struct IdentifiedObject {
                                                                         Bytes object) {
   const ObjectHeader& header = ObjectHeader::get_view(object.data());
   if (header.incarnation == 0 || header.name_size > kMaxKeyBytes ||
-      header.value_size > kMaxValueBytes || header.get_key_end() > object.size()) {
+      header.value_size > kMaxValueBytes || header.get_key_end() > object.size() ||
+      !header.is_expiry_intact(object.data())) {
     return std::nullopt;
   }
   const Key key = header.get_key(object.data());

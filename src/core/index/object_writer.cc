@@ -13,7 +13,7 @@ namespace {
 }  // namespace
 
 void ObjectWriter::add_object(Slot slot, const Probe& probe, const ObjectHeader& header,
-                              Bytes value) {
+                              Bytes value, ExpiryTime expiry) {
   const PoolOffset offset = slot.get_offset();
   const std::uint64_t identity = header.compute_identity(probe.hash);
   const std::size_t size = header.is_large() ? header.get_value_position() : slot.get_block_bytes();
@@ -34,8 +34,11 @@ void ObjectWriter::add_object(Slot slot, const Probe& probe, const ObjectHeader&
   stored.check = ObjectHeader::compute_check(identity, offset);
   if (!header.is_large())
     stored.value_checksum = ObjectHeader::compute_checksum(identity, 0, value);
-  std::byte* const key_end = append_bytes(
-      append_bytes(start + sizeof header, to_bytes(probe.key.tenant)), to_bytes(probe.key.name));
+  if (header.has_expiry)
+    new (start + sizeof header) std::uint64_t(ObjectHeader::encode_expiry(expiry));
+  std::byte* const key_end =
+      append_bytes(append_bytes(start + header.get_key_position(), to_bytes(probe.key.tenant)),
+                   to_bytes(probe.key.name));
   if (header.is_large()) {
     store_chunks(offset + size, header, identity, value, start + header.get_table_position());
     store_staged_bytes();

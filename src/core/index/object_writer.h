@@ -15,7 +15,8 @@ class ObjectWriter {
 
   // Adds the object for the block of `slot`, with the checks of `header` filled in. That block
   // directly follows the one that was added before, unless `flush_objects` was called in between.
-  void add_object(Slot slot, const Probe& probe, const ObjectHeader& header, Bytes value);
+  void add_object(Slot slot, const Probe& probe, const ObjectHeader& header, Bytes value,
+                  ExpiryTime expiry = {});
   // When it returns, each added object has reached the pool.
   void flush_objects();
 

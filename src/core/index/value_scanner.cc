@@ -164,7 +164,10 @@ void ValueScanner::add_entry(const Candidate& candidate) {
     }
     value = bytes.subspan(header.get_value_position(), header.value_size);
   }
-  entries_.push_back({probe.key, {header.value_size, header.get_version(layout_)}, value});
+  entries_.push_back(
+      {probe.key,
+       {header.value_size, header.get_version(layout_), header.get_expiry(bytes.data())},
+       value});
 }
 
 }  // namespace rackpool

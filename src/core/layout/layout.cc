@@ -160,6 +160,9 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.load_locks = reserve_buckets(parameters.lock_capacity);
   layout.load_progress = reserve_bytes(layout.load_locks.bucket_count * kLineBytes);
   layout.lock_names = reserve_bytes(layout.locks.bucket_count * kLineBytes);
+  layout.pool_time = reserve_bytes(kLineBytes);
+  layout.expiry_cursor = reserve_bytes(kLineBytes);
+  layout.expiry_backlog_count = layout.expiry_cursor + kWordBytes;
   layout.root_extension = reserve_bytes(kRootExtensionBytes);
   layout.recovery_words = reserve_bytes(port_capacity * kWordBytes);
   layout.pin_hosts = reserve_bytes(plane_capacity * kNodesPerPinPlane * kWordBytes);

@@ -26,9 +26,8 @@ inline constexpr std::uint64_t kTransactionBytes = 25 * kLineBytes;
 // combined with the slot's position. See journal/decisions/lost-index-memory.md.
 inline constexpr std::uint64_t kEmptySlotWord = 0x3fed'2c6b'a597;
 
-// Three lines for the replicas of the pool's time, one for each of three further index levels, and
-// a word for each of 1,024 shards.
-inline constexpr std::uint64_t kRootExtensionBytes = 6 * kLineBytes + 1024 * kWordBytes;
+// A spare line, one for each of three further index levels, and a word for each of 1,024 shards.
+inline constexpr std::uint64_t kRootExtensionBytes = 4 * kLineBytes + 1024 * kWordBytes;
 
 // The host word of a node without pins; see core/heap/pin_table.h.
 inline constexpr std::uint64_t kNoPinHostWord = 0x7473'6f68'206f'6e00;
@@ -73,6 +72,8 @@ enum class Signal : std::uint64_t {
   key_reservation,
   // No counter: the RecountWord of core/layout/tenant_format.h.
   tenant_recount,
+  // Values with an expiry time are being written. Zero until the pool has a time.
+  expiry,
   count,
 };
 
@@ -171,8 +172,13 @@ struct Layout {
   BucketArray load_locks;
   // One progress counter for each word of `load_locks`.
   PoolOffset load_progress;
-  // Zero, and not used yet: kRootExtensionBytes for the pool's time, the index's further levels and
-  // the shards. See docs/formats.md.
+  // The line of core/membership/pool_clock.h.
+  PoolOffset pool_time;
+  // The two counters of core/node/expiry_job.h, which share a line.
+  PoolOffset expiry_cursor;
+  PoolOffset expiry_backlog_count;
+  // Zero, and not used yet: kRootExtensionBytes for the index's further levels and the shards. See
+  // docs/formats.md.
   PoolOffset root_extension;
   // One word for each port; see core/recovery/rollback.h.
   PoolOffset recovery_words;

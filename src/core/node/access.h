@@ -58,7 +58,13 @@ struct detail::Access {
   // Waits as `open_session` does.
   [[nodiscard]] static Result<PoolOptions> get_pool_options(Node& node);
   // Returns how much of a segment a value of up to kMaxValueBytes occupies.
-  [[nodiscard]] static std::uint64_t compute_block_bytes(Key key, std::size_t value_size);
+  [[nodiscard]] static std::uint64_t compute_block_bytes(Key key, std::size_t value_size,
+                                                         bool has_expiry = false);
+  // Both convert by this host's wall clock, and never to an earlier instant. A Unix time is in
+  // milliseconds. The first keeps `never` as 0, and the second returns nullopt for a past time.
+  [[nodiscard]] static std::uint64_t convert_to_unix_time(Session& session, ExpiryTime expiry);
+  [[nodiscard]] static Result<std::optional<ExpiryTime>> convert_to_expiry(Session& session,
+                                                                           std::uint64_t unix_time);
   using KeyVisitor = std::function<void(Key)>;
   // If the index could overflow, chooses the bucket of each key that `visit_keys` passes to its
   // argument; see core/index/insert_plan.h. It must precede the node's first write.

@@ -1,6 +1,5 @@
 #include "core/node/audit_job.h"
 
-#include "core/base/parallel.h"
 #include "core/heap/heap.h"
 
 namespace rackpool {
@@ -23,25 +22,7 @@ AuditJob::AuditJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTa
       sections_(sections),
       signals_(signals),
       damage_(damage),
-      worker_(runtime) {}
-
-void AuditJob::wake() {
-  const std::lock_guard lock(start_mutex_);
-  const auto start_worker = [this] {
-    worker_.start("pool-auditor", ThreadPriority::normal, [this] { return run_step(); });
-  };
-  may_start_ = may_start_ && !catch_exceptions(start_worker);
-  lacks_thread_ = may_start_;
-  worker_.wake();
-}
-
-void AuditJob::stop() {
-  {
-    const std::lock_guard lock(start_mutex_);
-    may_start_ = false;
-  }
-  worker_.stop();
-}
+      worker_(runtime, "pool-auditor", [this] { return run_step(); }) {}
 
 PendingRecoveryWork AuditJob::get_pending_work() const {
   if (needs_audit_ || audit_ || table_.has_unscanned()) return PendingRecoveryWork::unknown;

@@ -3,7 +3,7 @@
 // work.
 #pragma once
 
-#include "core/base/worker.h"
+#include "core/base/on_demand_worker.h"
 #include "core/membership/signal_board.h"
 #include "core/recovery/index_audit.h"
 #include "core/recovery/rollback.h"
@@ -28,16 +28,16 @@ class AuditJob {
 
   // Must precede the first request.
   void connect(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
-  void stop();
+  void stop() { worker_.stop(); }
   // After `stop`: the work that this job had taken on and has not finished.
   [[nodiscard]] PendingRecoveryWork get_pending_work() const;
 
   // Thread-safe. `segments` also repairs malformed permission words.
   void request_work(PendingRecoveryWork pending_work);
   // Thread-safe. The segment table has unscanned segments, or a recount may be due.
-  void wake();
+  void wake() { worker_.wake(); }
   // Whether the last `wake` met the process's thread limit, and must be repeated.
-  [[nodiscard]] bool lacks_thread() const { return lacks_thread_; }
+  [[nodiscard]] bool lacks_thread() const { return worker_.lacks_thread(); }
 
  private:
   Duration run_step();
@@ -54,9 +54,6 @@ class AuditJob {
   const SignalBoard& signals_;
   const DamageReporter& damage_;
   Callbacks callbacks_;
-  Mutex start_mutex_;
-  bool may_start_ = true;
-  std::atomic<bool> lacks_thread_{false};
   std::atomic<bool> needs_takeover_{false};
   std::atomic<bool> needs_audit_{false};
 
@@ -70,7 +67,7 @@ class AuditJob {
   // Whether `audit_` holds unscanned segments.
   bool holds_segments_ = false;
   TimePoint next_audit_time_{};
-  Worker worker_;
+  OnDemandWorker worker_;
 };
 
 }  // namespace rackpool

@@ -1,4 +1,4 @@
-// The part of an import that needs the layout of the pool.
+// The parts of an import and an export that need the layout or the time of the pool.
 #include "core/base/errors.h"
 #include "core/index/object_format.h"
 #include "core/node/access.h"
@@ -12,8 +12,30 @@ Result<PoolOptions> Access::get_pool_options(Node& node) {
   return get_state(session).get_member().layout.get_options();
 }
 
-std::uint64_t Access::compute_block_bytes(Key key, std::size_t value_size) {
-  return get_block_bytes(get_size_class(make_header(key, value_size).get_object_bytes()));
+std::uint64_t Access::compute_block_bytes(Key key, std::size_t value_size, bool has_expiry) {
+  return get_block_bytes(
+      get_size_class(make_header(key, value_size, has_expiry).get_object_bytes()));
+}
+
+std::uint64_t Access::convert_to_unix_time(Session& session, ExpiryTime expiry) {
+  if (expiry == ExpiryTime::never) return 0;
+  Member& member = get_state(session).get_member();
+  if (member.clock.get_lower_bound() > kMaxExpiry) std::ignore = member.clock.confirm_time(expiry);
+  const ExpiryTime now = std::min(member.clock.get_lower_bound(), expiry);
+  const auto wall_time =
+      std::chrono::ceil<std::chrono::milliseconds>(member.runtime.get_wall_time());
+  return std::max<std::int64_t>(wall_time.count(), 1) + (to_integer(expiry) - to_integer(now));
+}
+
+Result<std::optional<ExpiryTime>> Access::convert_to_expiry(Session& session,
+                                                            std::uint64_t unix_time) {
+  using std::chrono::milliseconds;
+  if (unix_time == 0) return ExpiryTime::never;
+  const auto now = static_cast<std::uint64_t>(
+      get_state(session).get_member().runtime.get_wall_time() / milliseconds(1));
+  if (unix_time <= now) return std::nullopt;
+  return session.compute_expiry(
+      milliseconds(std::min<std::uint64_t>(unix_time - now, Duration::max() / milliseconds(1))));
 }
 
 Status Access::plan_import(Node& node, std::uint64_t max_key_count,

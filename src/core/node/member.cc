@@ -115,6 +115,7 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
   signals.poll(renewal_operations_);
   std::copy_n(renewal_operations_.begin(), renewal.size(), renewal.begin());
   if (segments.has_unscanned() || audit.lacks_thread()) audit.wake();
+  if (signals.get_value(Signal::expiry) != 0) expiry.ensure_started();
   if (signals.get_increase(Signal::pressure) != 0) sealing.handle_pressure();
   handle_recount_word(RecountWord::decode(signals.get_value(Signal::tenant_recount)));
 }
@@ -148,6 +149,7 @@ void Member::leave() {
   port.register_thread();
   // First, because it can take a whole pause, in which this node may still fence others.
   cleaning.stop();
+  expiry.stop();
   recovery.stop();
   audit.stop();
   sealing.stop();
@@ -173,6 +175,7 @@ void Member::stop() {
   port.register_thread();
   port.detach();
   membership.stop();
+  expiry.stop();
   recovery.stop();
   audit.stop();
   sealing.stop();

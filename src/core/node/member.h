@@ -13,10 +13,12 @@
 #include "core/locks/lock_table.h"
 #include "core/membership/fence_log.h"
 #include "core/membership/membership.h"
+#include "core/membership/pool_clock.h"
 #include "core/membership/signal_board.h"
 #include "core/node/allocator.h"
 #include "core/node/audit_job.h"
 #include "core/node/cleaning_job.h"
+#include "core/node/expiry_job.h"
 #include "core/node/recovery_job.h"
 #include "core/node/sealing_job.h"
 #include "core/node/tuning.h"
@@ -82,6 +84,7 @@ struct Member {
   const DamageReporter damage;
   Membership membership;
   SignalBoard signals;
+  PoolClock clock{port, layout, runtime, signals};
   SegmentTable segments;
   Heap heap;
   PageUsage page_usage;
@@ -102,6 +105,7 @@ struct Member {
   SealingJob sealing;
   AuditJob audit;
   RecoveryJob recovery;
+  ExpiryJob expiry{*this};
   // The first version sequence number that no session has reserved.
   std::atomic<std::uint64_t> next_sequence{1};
 

@@ -44,7 +44,8 @@ PublishRun ObjectAppender::find_run(std::span<Publish> publishes) const {
       Slot& object = publish.commit.object;
       object = Slot(object.get_tag(), offset, object.get_size_class());
       RACKPOOL_EVENT(object_added, publish.header.sequence, to_integer(offset));
-      objects_.add_object(object, publish.commit.probe, publish.header, publish.value);
+      objects_.add_object(object, publish.commit.probe, publish.header, publish.value,
+                          publish.expiry);
       offset = offset + object.get_block_bytes();
     }
     objects_.flush_objects();

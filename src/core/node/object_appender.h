@@ -15,6 +15,7 @@ struct Publish {
   Commit commit;
   ObjectHeader header{};
   Bytes value;
+  ExpiryTime expiry;
   // Of a value's tenant.
   TenantAccount* account;
   // Where its result goes, in a batch.
@@ -40,11 +41,14 @@ class ObjectAppender {
   // built in place: a copy would reload its fields with wider loads, which stalls.
   [[gnu::always_inline]] void prepare_publish(Publish& publish, ObjectKind kind, const Key& key,
                                               KeyHasher& hasher, Bytes value,
-                                              const std::optional<Version>& expected) {
+                                              const std::optional<Version>& expected,
+                                              ExpiryTime expiry = {}) {
     Commit& commit = publish.commit;
     new (&commit.probe) Probe(layout_, kind, key, hasher.hash_key(key));
     ObjectHeader& header = publish.header;
     header.set_fields(key, value.size(), port_.get_incarnation(), !expected);
+    publish.expiry = std::min(expiry, kMaxExpiry);
+    if (expiry != ExpiryTime::never) header.set_expiry(publish.expiry);
     header.sequence = take_sequence_number();
     RACKPOOL_EVENT(publish_prepared, header.sequence);
     prefault_value(value);

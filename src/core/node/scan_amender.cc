@@ -153,11 +153,12 @@ Status ScanAmender::amend_keys() {
 Status ScanAmender::amend_key(const Lookup& lookup) {
   RACKPOOL_EVENT(key_amended);
   if (lookup.result && lookup.result->size <= lookup.output.size())
-    return visit_(lookup.key, lookup.output.first(lookup.result->size));
-  const Result<std::string> value =
-      lookup.result.and_then([&](const ValueInfo&) { return session_.get_string(lookup.key); });
-  if (value) return visit_(lookup.key, to_bytes(*value));
-  if (has_error(value, ErrorCode::not_found)) return visit_(lookup.key, std::nullopt);
+    return visit_(lookup.key, lookup.output.first(lookup.result->size), lookup.result->expiry);
+  const Result<VersionedValue> value =
+      lookup.result.and_then([&](const ValueInfo&) { return session_.get_versioned(lookup.key); });
+  if (value) return visit_(lookup.key, to_bytes(value->value), value->expiry);
+  if (has_error(value, ErrorCode::not_found))
+    return visit_(lookup.key, std::nullopt, ExpiryTime::never);
   if (!has_error(value, ErrorCode::corrupt)) return tl::unexpected(value.error());
   ++damaged_count_;
   return {};

@@ -25,7 +25,7 @@ class TransactionFollower;
 class ScanAmender {
  public:
   // Receives a key's value, or nullopt if it has none.
-  using Visitor = std::function<Status(Key key, std::optional<Bytes> value)>;
+  using Visitor = std::function<Status(Key key, std::optional<Bytes> value, ExpiryTime expiry)>;
 
   // An empty `tenant` selects every tenant.
   ScanAmender(Session& session, std::string_view tenant, Visitor visit);

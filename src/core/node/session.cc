@@ -134,7 +134,7 @@ Result<VersionedValue> Session::get_versioned(Key key) {
     }
     value.resize(info.size);
     value.shrink_to_fit();
-    return VersionedValue{std::move(value), info.version};
+    return VersionedValue{std::move(value), info.version, info.expiry};
   }
 }
 
@@ -146,13 +146,21 @@ Status Session::scan(const ScanOptions& options,
   RACKPOOL_TRY(check_attached());
   Member& member = state_->get_member();
   ValueScanner scanner(member.port, member.layout, options);
+  std::vector<ScanEntry> unexpired_entries;
   while (!scanner.is_finished()) {
     std::span<const ScanEntry> entries;
+    const ExpiryTime start_time = member.clock.get_lower_bound();
     {
       const SectionGuard section(state_->get_sections());
       entries = scanner.read_entries();
     }
     if (!member.port.confirm_round_trips()) return member.make_fenced_error();
+    if (std::ranges::any_of(entries, [](const ScanEntry& entry) {
+          return entry.info.expiry != ExpiryTime::never;
+        })) {
+      RACKPOOL_TRY(state_->erase_expired_entries(entries, start_time, unexpired_entries));
+      entries = unexpired_entries;
+    }
     if (!std::ranges::all_of(entries, std::cref(visit))) return {};
     RACKPOOL_TRY(state_->check_process());
   }
@@ -170,19 +178,20 @@ Result<Draft> Session::allocate(Key key, std::size_t value_size) {
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): publishing consumes the draft.
-Result<Version> Session::publish(Draft draft, std::optional<Version> expected) {
+Result<Version> Session::publish(Draft draft, std::optional<Version> expected, ExpiryTime expiry) {
   detail::DraftState* state = draft.state_.get();
   if (state == nullptr || state->member != state_->share_member()) {
     if (state != nullptr) RACKPOOL_TRY(draft.store(0, {}));
     return make_error(ErrorCode::invalid_argument,
                       "the draft was not allocated on this session's node");
   }
-  return put({state->tenant, state->name}, state->value, expected);
+  return put({state->tenant, state->name}, state->value, expected, expiry);
 }
 
-Result<Version> Session::put(Key key, Bytes value, std::optional<Version> expected) {
+Result<Version> Session::put(Key key, Bytes value, std::optional<Version> expected,
+                             ExpiryTime expiry) {
   RACKPOOL_TRY(state_->check_process());
-  return state_->get_writer().put_value(key, value, expected);
+  return state_->get_writer().put_value(key, value, expected, expiry);
 }
 
 Status Session::put_batch(std::span<Write> writes) {
@@ -214,6 +223,25 @@ std::size_t Session::wait_for_completions(std::span<PutCompletion> completions) 
 
 std::size_t Session::get_pending_put_count() const {
   return state_->get_put_queue().get_pending_count();
+}
+
+Result<ExpiryTime> Session::compute_expiry(Duration time_to_live) {
+  RACKPOOL_TRY(state_->check_process());
+  if (time_to_live <= Duration::zero()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate("time_to_live is ", time_to_live.count(), " ns, but must be positive"));
+  }
+  Member& member = state_->get_member();
+  member.port.register_thread();
+  if (const std::optional<ExpiryTime> expiry = member.clock.compute_expiry(time_to_live))
+    return *expiry;
+  return member.make_fenced_error();
+}
+
+Duration Session::get_time_to_live(ExpiryTime expiry) {
+  if (state_->is_inherited()) return Duration::zero();
+  return state_->get_member().clock.get_time_to_live(expiry);
 }
 
 bool detail::Access::is_direct(Session& session) {

@@ -22,6 +22,15 @@ std::size_t count_section_lookups(std::span<const Lookup> lookups) {
   return count;
 }
 
+// The next pass may find a shorter value or none, and no byte of this one may remain.
+void clear_outputs(std::span<const Lookup> lookups) {
+  for (const Lookup& lookup : lookups) {
+    if (!lookup.result || lookup.offset >= lookup.result->size) continue;
+    std::fill_n(lookup.output.begin(),
+                std::min(lookup.output.size(), lookup.result->size - lookup.offset), std::byte{0});
+  }
+}
+
 }  // namespace
 
 SessionState::SessionState(std::shared_ptr<Member> member, SectionTable::Slot& slot)
@@ -75,8 +84,9 @@ void SessionState::begin_read() {
   return error;
 }
 
-Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
-                             std::span<FoundObject> found) {
+[[gnu::always_inline]] inline Status SessionState::read_objects(ObjectKind kind,
+                                                                std::span<Lookup> lookups,
+                                                                std::span<FoundObject> found) {
   begin_lookups(lookups.size());
   bool is_checked_early = false;
   if (RACKPOOL_MUTANT(check_attachment_before_loads))
@@ -91,6 +101,58 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
   reader_.report_failures();
   if (is_checked_early) return {};
   return end_lookups(lookups, is_complete);
+}
+
+Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
+                             std::span<FoundObject> found) {
+  Status status = read_objects(kind, lookups, found);
+  if (reader_.take_found_expiry() && status) [[unlikely]] {
+    status = erase_expired_values(lookups, [&] { return read_objects(kind, lookups, found); });
+  }
+  return status;
+}
+
+Status SessionState::erase_expired_values(std::span<Lookup> lookups,
+                                          const std::function<Status()>& repeat) {
+  // Each repetition needs a write of a value that has already expired, or damage.
+  constexpr int kMaxRepetitionCount = 64;
+  const auto get_expiry = [](const Lookup& lookup) {
+    return lookup.result ? lookup.result->expiry : ExpiryTime::never;
+  };
+  const ExpiryTime upper_bound = member_->clock.get_upper_bound();
+  ExpiryTime time = ExpiryTime::never;
+  for (const Lookup& lookup : lookups) {
+    if (get_expiry(lookup) <= upper_bound) time = std::max(time, get_expiry(lookup));
+  }
+  time = member_->clock.confirm_time(time);
+  for (int repetition_count = 0;; ++repetition_count) {
+    std::vector<Key> keys;
+    for (const Lookup& lookup : lookups) {
+      if (get_expiry(lookup) != ExpiryTime::never && get_expiry(lookup) <= time)
+        keys.push_back(lookup.key);
+    }
+    if (keys.empty()) return {};
+    clear_outputs(lookups);
+    if (repetition_count == kMaxRepetitionCount || !get_writer().erase_expired_values(keys))
+      return end_lookups(lookups, /*is_complete=*/false);
+    RACKPOOL_TRY(repeat());
+    std::ignore = reader_.take_found_expiry();
+  }
+}
+
+Status SessionState::erase_expired_entries(std::span<const ScanEntry> entries,
+                                           ExpiryTime start_time,
+                                           std::vector<ScanEntry>& unexpired_entries) {
+  unexpired_entries.clear();
+  std::vector<Key> keys;
+  for (const ScanEntry& entry : entries) {
+    if (entry.info.expiry <= start_time && member_->clock.has_expired(entry.info.expiry)) {
+      keys.push_back(entry.key);
+    } else {
+      unexpired_entries.push_back(entry);
+    }
+  }
+  return keys.empty() ? Status() : get_writer().erase_expired_values(keys);
 }
 
 [[gnu::cold]] bool SessionState::finish_deferred_lookups(ObjectKind kind, std::span<Lookup> lookups,
@@ -130,8 +192,7 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
   return is_complete;
 }
 
-Status SessionState::get_batch(std::span<Lookup> lookups) {
-  if (lookups.size() <= 1) return look_up(ObjectKind::value, lookups);
+[[gnu::always_inline]] inline Status SessionState::read_batch(std::span<Lookup> lookups) {
   Port& port = member_->port;
   begin_lookups(lookups.size());
   // A pause between two passes would make them differ, again and again.
@@ -144,6 +205,15 @@ Status SessionState::get_batch(std::span<Lookup> lookups) {
   are_counts_changing_ = std::exchange(known_counts_, pass.counts) != pass.counts;
   return end_lookups(lookups,
                      is_complete && (is_pass_valid(pass, earlier_counts) || repeat_batch(lookups)));
+}
+
+Status SessionState::get_batch(std::span<Lookup> lookups) {
+  if (lookups.size() <= 1) return look_up(ObjectKind::value, lookups);
+  Status status = read_batch(lookups);
+  if (reader_.take_found_expiry() && status) [[unlikely]] {
+    status = erase_expired_values(lookups, [&] { return read_batch(lookups); });
+  }
+  return status;
 }
 
 Status SessionState::load(const FoundObject& object, std::size_t offset, MutableBytes output) {
@@ -170,13 +240,7 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
   Epoch pass_epoch = sections_.get_epoch();
   for (int pass_count = 1;; ++pass_count) {
     RACKPOOL_EVENT(batch_repeated);
-    // The next pass may find a shorter value or none, and no byte of this one may remain.
-    for (const Lookup& lookup : lookups) {
-      if (!lookup.result || lookup.offset >= lookup.result->size) continue;
-      std::fill_n(lookup.output.begin(),
-                  std::min(lookup.output.size(), lookup.result->size - lookup.offset),
-                  std::byte{0});
-    }
+    clear_outputs(lookups);
     const bool is_paused = pass_count >= first_paused_pass;
     const TransactionTrace& pass = reader_.get_trace();
     if (is_paused) pause.begin_pass(pass_epoch);

@@ -41,8 +41,19 @@ class SessionState : public ProcessLocalState<SessionState> {
   void begin_read();
   // Reads a range of an object that the open section has found.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
+  // Erases those of a scan's `entries` that had expired at `start_time`, before they were read, and
+  // copies the others to `unexpired_entries`.
+  [[nodiscard]] Status erase_expired_entries(std::span<const ScanEntry> entries,
+                                             ExpiryTime start_time,
+                                             std::vector<ScanEntry>& unexpired_entries);
 
  private:
+  // As `get_batch` and `look_up`, but they also return values that have expired.
+  Status read_batch(std::span<Lookup> lookups);
+  Status read_objects(ObjectKind kind, std::span<Lookup> lookups, std::span<FoundObject> found);
+  // Erases the expired values that `lookups` have found, and calls `repeat` until they find none.
+  // A key thus reads as absent only once no node can read that version again.
+  Status erase_expired_values(std::span<Lookup> lookups, const std::function<Status()>& repeat);
   // These three return false if a RetryLimit has ended them. They renew `pause`, if set.
   // Performs each of `lookups` once, and traces them.
   bool read_pass(std::span<Lookup> lookups, TransactionPause* pause = nullptr);

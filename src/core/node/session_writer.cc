@@ -20,9 +20,11 @@ constexpr std::size_t kMaxGroupSize = 256;
 constexpr std::uint64_t kMaxGroupBytes = std::uint64_t{256} << 10;
 
 [[gnu::always_inline]] inline bool is_valid_write(const Layout& layout, ObjectKind kind,
-                                                  const Key& key, std::size_t value_size) {
+                                                  const Key& key, std::size_t value_size,
+                                                  ExpiryTime expiry = {}) {
   return is_valid_key(kind, key) && value_size <= kMaxValueBytes &&
-         make_header(key, value_size).get_object_bytes() <= layout.geometry.get_segment_bytes();
+         make_header(key, value_size, expiry != ExpiryTime::never).get_object_bytes() <=
+             layout.geometry.get_segment_bytes();
 }
 
 [[gnu::cold]] tl::unexpected<Error> make_write_error(const Layout& layout, ObjectKind kind,
@@ -52,8 +54,8 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
       allocator_(member.allocator),
       page_usage_(member.page_usage),
       counters_(*member.counters),
-      index_(port_, layout_, member.runtime, member.tuning.supersedes_writes, member.damage,
-             member.insert_plan),
+      index_(port_, layout_, member.runtime, member.clock, member.tuning.supersedes_writes,
+             member.damage, member.insert_plan),
       objects_(port_, layout_, member.heap, allocator_, member.signals, member.next_sequence),
       committer_(port_, layout_, member.runtime, member.membership, member.signals, sections,
                  index_, objects_),
@@ -61,8 +63,8 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
 
 [[gnu::always_inline]] inline void SessionWriter::prepare_value(
     Publish& publish, const Key& key, KeyHasher& hasher, Bytes value,
-    const std::optional<Version>& expected) {
-  objects_.prepare_publish(publish, ObjectKind::value, key, hasher, value, expected);
+    const std::optional<Version>& expected, ExpiryTime expiry) {
+  objects_.prepare_publish(publish, ObjectKind::value, key, hasher, value, expected, expiry);
   publish.account = &quota_.get_account(tenant_format::make_tenant_id(hasher.get_tenant_hash()));
   publish.commit.may_insert = publish.account->may_insert.load(std::memory_order_relaxed);
 }
@@ -81,16 +83,35 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
 [[gnu::always_inline]] inline void SessionWriter::complete_value(Publish& publish) {
   Commit& commit = publish.commit;
   if (commit.outcome == Outcome::retry) committer_.commit_one(commit);
+  if (commit.outcome == Outcome::expired) [[unlikely]] {
+    retry_after_expiry(commit, *publish.account);
+  }
   if (commit.outcome == Outcome::over_quota && quota_.confirm_insert(*publish.account))
       [[unlikely]] {
     commit.may_insert = true;
     committer_.commit_one(commit);
+    retry_after_expiry(commit, *publish.account);
   }
   if (commit.outcome == Outcome::committed) [[likely]] {
     quota_.record_commit(*publish.account, commit.object, commit.unlinked);
   } else {
     objects_.discard_object(commit, commit.outcome);
   }
+}
+
+void SessionWriter::retry_after_expiry(Commit& commit, TenantAccount& account) {
+  while (commit.outcome == Outcome::expired) {
+    commit.outcome = Outcome::retry;
+    if (erase_expired_version(commit.probe, account) != Outcome::retry)
+      committer_.commit_one(commit);
+  }
+}
+
+Outcome SessionWriter::erase_expired_version(const Probe& probe, TenantAccount& account) {
+  Commit commit{.probe = probe, .needs_expired_version = true};
+  committer_.commit_one(commit);
+  if (commit.outcome == Outcome::committed) quota_.record_commit(account, Slot(), commit.unlinked);
+  return commit.outcome == Outcome::unknown ? Outcome::retry : commit.outcome;
 }
 
 // The node departs only while no commit runs, so the quota's changes are recorded first.
@@ -100,14 +121,15 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
 }
 
 Result<Version> SessionWriter::put_value(const Key& key, Bytes value,
-                                         const std::optional<Version>& expected) {
+                                         const std::optional<Version>& expected,
+                                         ExpiryTime expiry) {
   port_.register_thread();
-  if (!is_valid_write(layout_, ObjectKind::value, key, value.size()))
+  if (!is_valid_write(layout_, ObjectKind::value, key, value.size(), expiry))
     return make_write_error(layout_, ObjectKind::value, key, value.size());
   quota_.begin_writes();
   Publish publish;
   KeyHasher hasher(layout_, ObjectKind::value);
-  prepare_value(publish, key, hasher, value, expected);
+  prepare_value(publish, key, hasher, value, expected, expiry);
   const Commit& commit = publish.commit;
   port_.prefetch_lines(commit.probe.buckets.lines);
   if (expected && committer_.check_conditions({&publish, 1}))
@@ -139,9 +161,38 @@ Status SessionWriter::erase_value(const Key& key, const std::optional<Version>& 
   Commit commit{Probe(layout_, ObjectKind::value, key), Slot(), expected};
   objects_.begin_commit();
   committer_.commit_one(commit);
+  retry_after_expiry(commit, account);
   if (commit.outcome == Outcome::committed) quota_.record_commit(account, Slot(), commit.unlinked);
   end_commits();
   return get_commit_status(commit.outcome);
+}
+
+Status SessionWriter::erase_expired_values(std::span<const Key> keys) {
+  for (bool is_complete = true; !keys.empty();) {
+    const std::size_t count = std::min(keys.size(), kMaxGroupSize);
+    std::vector<Publish> publishes(count);
+    quota_.begin_writes();
+    for (std::size_t index = 0; index < count; ++index) {
+      publishes[index].commit = {.probe = {layout_, ObjectKind::value, keys[index]},
+                                 .needs_expired_version = true};
+      publishes[index].account = &quota_.get_account(get_tenant_id(layout_, keys[index].tenant));
+    }
+    objects_.begin_commit();
+    const SectionStack::PacedCall call(sections_);
+    committer_.attempt_first_writes(publishes);
+    for (const Publish& publish : publishes) {
+      if (publish.commit.outcome == Outcome::committed) {
+        quota_.record_commit(*publish.account, Slot(), publish.commit.unlinked);
+      } else if (publish.commit.outcome == Outcome::retry && is_complete) {
+        is_complete =
+            erase_expired_version(publish.commit.probe, *publish.account) != Outcome::retry;
+      }
+    }
+    end_commits();
+    RACKPOOL_TRY(get_commit_status(is_complete ? Outcome::superseded : Outcome::retry));
+    keys = keys.subspan(count);
+  }
+  return {};
 }
 
 Result<std::uint64_t> SessionWriter::add_draft(const Key& key, std::size_t value_size) {
@@ -212,12 +263,13 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, BatchState& batch)
   std::size_t publish_count = 0;
   for (std::uint64_t total_bytes = 0; write_count < max_count && total_bytes < kMaxGroupBytes;) {
     Write& write = writes[write_count++];
-    if (!is_valid_write(layout_, ObjectKind::value, write.key, write.value.size())) [[unlikely]] {
+    if (!is_valid_write(layout_, ObjectKind::value, write.key, write.value.size(), write.expiry))
+        [[unlikely]] {
       write.result = make_write_error(layout_, ObjectKind::value, write.key, write.value.size());
       continue;
     }
     Publish& publish = publishes_[publish_count++];
-    prepare_value(publish, write.key, hasher, write.value, write.expected);
+    prepare_value(publish, write.key, hasher, write.value, write.expected, write.expiry);
     publish.write = &write;
     total_bytes += write.value.size();
   }
@@ -324,10 +376,10 @@ Status SessionWriter::prepare_atomic(std::span<Write> writes) {
   KeyHasher hasher(layout_, ObjectKind::value);
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const Write& write = writes[index];
-    if (!is_valid_write(layout_, ObjectKind::value, write.key, write.value.size()))
+    if (!is_valid_write(layout_, ObjectKind::value, write.key, write.value.size(), write.expiry))
       return make_write_error(layout_, ObjectKind::value, write.key, write.value.size());
     Publish& publish = publishes_[index];
-    prepare_value(publish, write.key, hasher, write.value, write.expected);
+    prepare_value(publish, write.key, hasher, write.value, write.expected, write.expiry);
     for (std::size_t other_index = 0; other_index < index; ++other_index) {
       if (!publish.commit.probe.has_same_key(publishes_[other_index].commit.probe)) continue;
       return make_error(ErrorCode::invalid_argument,
@@ -385,13 +437,20 @@ Status SessionWriter::publish_atomic(std::span<Publish> publishes) {
 }
 
 Outcome SessionWriter::commit_atomic(std::span<Publish> publishes) {
-  const Outcome outcome = committer_.commit_transaction(publishes);
-  if (outcome != Outcome::over_quota) return outcome;
-  for (Publish& publish : publishes) {
-    if (!publish.commit.may_insert)
-      publish.commit.may_insert = quota_.confirm_insert(*publish.account);
+  for (bool has_confirmed_inserts = false;;) {
+    const Outcome outcome = committer_.commit_transaction(publishes);
+    const bool needs_confirmation =
+        outcome == Outcome::over_quota && !std::exchange(has_confirmed_inserts, true);
+    if (outcome != Outcome::expired && !needs_confirmation) return outcome;
+    for (Publish& publish : publishes) {
+      Commit& commit = publish.commit;
+      if (needs_confirmation && !commit.may_insert)
+        commit.may_insert = quota_.confirm_insert(*publish.account);
+      if (commit.outcome == Outcome::expired &&
+          erase_expired_version(commit.probe, *publish.account) == Outcome::retry)
+        return Outcome::retry;
+    }
   }
-  return committer_.commit_transaction(publishes);
 }
 
 Status SessionWriter::get_atomic_status(std::span<const Publish> publishes, Outcome outcome) {

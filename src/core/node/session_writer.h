@@ -24,10 +24,13 @@ class SessionWriter {
 
   // As in Session.
   [[nodiscard]] Result<Version> put_value(const Key& key, Bytes value,
-                                          const std::optional<Version>& expected);
+                                          const std::optional<Version>& expected,
+                                          ExpiryTime expiry);
   [[nodiscard]] Status erase_value(const Key& key, const std::optional<Version>& expected);
   [[nodiscard]] Status put_batch(std::span<Write> writes);
   [[nodiscard]] Status put_atomic(std::span<Write> writes);
+  // Erases the value of each of the valid `keys` if that has expired.
+  [[nodiscard]] Status erase_expired_values(std::span<const Key> keys);
   // Passes a draft to Allocator::add_draft if it is valid and within its tenant's quota. Returns
   // the size of its block.
   [[nodiscard]] Result<std::uint64_t> add_draft(const Key& key, std::size_t value_size);
@@ -56,11 +59,15 @@ class SessionWriter {
   };
 
   void prepare_value(Publish& publish, const Key& key, KeyHasher& hasher, Bytes value,
-                     const std::optional<Version>& expected);
+                     const std::optional<Version>& expected, ExpiryTime expiry);
   // Fails with `full` or `fenced`.
   Status charge_quota(const PublishRun& run, bool may_wait, Duration& wait_duration);
   // Commits `publish` unless an attempt has decided it, and counts or discards its object.
   void complete_value(Publish& publish);
+  // Repeats `commit` for as long as its outcome is `expired`, after erasing that version.
+  void retry_after_expiry(Commit& commit, TenantAccount& account);
+  // Returns `retry` after a timeout or a fence.
+  Commit::Outcome erase_expired_version(const Probe& probe, TenantAccount& account);
   // Must follow the last commit of the appended objects.
   void end_commits();
 

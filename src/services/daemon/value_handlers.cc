@@ -40,9 +40,21 @@ auto run_in_session(Node& node, const Connection& connection, const Operation& o
 
 Result<Message> put_value(Node& node, const Message& request, Connection& connection) {
   const Bytes value = to_bytes(request.at("value").get_ref<const std::string&>());
-  RACKPOOL_TRY(run_in_session(
-      node, connection, [&](Session& session) { return session.put(get_key(request), value); }));
+  RACKPOOL_TRY(run_in_session(node, connection, [&](Session& session) -> Result<Version> {
+    if (!request.contains("time_to_live_ns")) return session.put(get_key(request), value);
+    RACKPOOL_ASSIGN(expiry, session.compute_expiry(
+                                Duration(request.at("time_to_live_ns").get<std::int64_t>())));
+    return session.put(get_key(request), value, {}, expiry);
+  }));
   return Message::object();
+}
+
+Result<Message> get_time_to_live(Node& node, const Message& request, Connection& connection) {
+  return run_in_session(node, connection, [&](Session& session) -> Result<Message> {
+    RACKPOOL_ASSIGN(info, session.get(get_key(request), {}));
+    if (info.expiry == ExpiryTime::never) return Message::object();
+    return Message{{"time_to_live_ns", session.get_time_to_live(info.expiry).count()}};
+  });
 }
 
 Result<Message> get_value(Node& node, const Message& request, Connection& connection) {
@@ -121,6 +133,7 @@ Result<Message> inject_wild_stores(Node& node, const Message& request, Connectio
 void add_value_handlers(HandlerTable& handlers, Node& node) {
   handlers["put"] = std::bind_front(put_value, std::ref(node));
   handlers["get"] = std::bind_front(get_value, std::ref(node));
+  handlers["ttl"] = std::bind_front(get_time_to_live, std::ref(node));
   handlers["erase"] = std::bind_front(erase_value, std::ref(node));
   handlers["lock"] = std::bind_front(hold_lock, std::ref(node));
   handlers["scribble"] = std::bind_front(inject_wild_stores, std::ref(node));

@@ -348,17 +348,19 @@ class ImportCommand : public BackupCommand {
                                 : import_pipe(node, reader, pool_options.pool_bytes);
     const std::uint64_t scanned_count = value_count_;
     if (status) {
+      is_in_amendments_ = true;
       is_seekable ? reader.select_blocks(contents.amendments) : reader.begin_amendments();
       status = open_import_session(node).and_then(
           [&](Session session) { return import_section(session, reader, std::nullopt, {}); });
     }
-    if (status && value_count_ == 0) {
+    if (status && value_count_ == 0 && expired_count_ == 0) {
       const std::string selection =
           selected_tenant_ ? " of tenant '" + escape_text(*selected_tenant_) + "'" : "";
       return make_error(ErrorCode::not_found,
                         concatenate("nothing was imported: ", name, " has no values", selection));
     }
     std::cerr << "Imported values: " << scanned_count << '\n';
+    if (expired_count_ != 0) std::cerr << "Expired values: " << expired_count_ << '\n';
     return status;
   }
 
@@ -371,8 +373,8 @@ class ImportCommand : public BackupCommand {
   // `record` has the tenant that it is imported for.
   [[nodiscard]] std::uint64_t get_pass(const BackupRecord& record) const {
     if (!record.value || record.value->size() > kMaxValueBytes) return kUnplannedPass;
-    const std::uint64_t block_bytes =
-        detail::Access::compute_block_bytes(record.key, record.value->size());
+    const std::uint64_t block_bytes = detail::Access::compute_block_bytes(
+        record.key, record.value->size(), record.expiry_time != 0);
     return is_packed_by_plan(block_bytes, segment_bytes_) ? block_bytes : kUnplannedPass;
   }
 
@@ -484,7 +486,10 @@ class ImportCommand : public BackupCommand {
       }
       RACKPOOL_ASSIGN(record, take_record(cursor.remaining_payload));
       if (!select_record(record) || get_pass(record) != pass) continue;
-      if (has_saved_value(session, record.key, record.value.value_or(Bytes()))) {
+      RACKPOOL_ASSIGN(expiry, detail::Access::convert_to_expiry(session, record.expiry_time));
+      if (expiry && has_saved_value(session, {.key = record.key,
+                                              .value = record.value.value_or(Bytes()),
+                                              .expiry = *expiry})) {
         ++value_count_;
       } else {
         append_record(record, output);
@@ -536,8 +541,14 @@ class ImportCommand : public BackupCommand {
     while (!payload.empty()) {
       RACKPOOL_ASSIGN(record, take_record(payload));
       if (!select_record(record) || (pass && pass != get_pass(record))) continue;
-      if (record.value) {
-        writes.push_back({record.key, *record.value});
+      RACKPOOL_ASSIGN(expiry, detail::Access::convert_to_expiry(session, record.expiry_time));
+      if (record.value && expiry) {
+        writes.push_back({.key = record.key, .value = *record.value, .expiry = *expiry});
+        continue;
+      }
+      // An amendment that has expired still overrides the scanned record.
+      if (record.value && !is_in_amendments_) {
+        ++expired_count_;
         continue;
       }
       RACKPOOL_TRY(save_values(session, std::exchange(writes, {})));
@@ -555,9 +566,13 @@ class ImportCommand : public BackupCommand {
     return status;
   }
 
-  static bool has_saved_value(Session& session, Key key, Bytes expected_value) {
-    const Result<std::string> value = session.get_string(key);
-    return value && std::ranges::equal(to_bytes(*value), expected_value);
+  static bool has_saved_value(Session& session, const Write& write) {
+    // Each conversion from a Unix time may round an expiry time differently.
+    constexpr std::int64_t kMaxDifferenceMs = 100;
+    const Result<VersionedValue> saved = session.get_versioned(write.key);
+    return saved && std::ranges::equal(to_bytes(saved->value), write.value) &&
+           std::abs(static_cast<std::int64_t>(to_integer(saved->expiry) -
+                                              to_integer(write.expiry))) <= kMaxDifferenceMs;
   }
 
   // A batch needs adjacent blocks and waits for space only once, so a single value may still fit.
@@ -566,9 +581,9 @@ class ImportCommand : public BackupCommand {
   static Status save_refused_values(Session& session, std::span<Write> writes) {
     const auto is_saved = [](const Write& write) { return write.result.has_value(); };
     for (Write& write : std::span(std::ranges::find_if_not(writes, is_saved), writes.end())) {
-      write.result = has_saved_value(session, write.key, write.value)
+      write.result = has_saved_value(session, write)
                          ? Version{}
-                         : session.put(write.key, write.value);
+                         : session.put(write.key, write.value, {}, write.expiry);
       RACKPOOL_TRY(write.result);
     }
     return {};
@@ -576,6 +591,8 @@ class ImportCommand : public BackupCommand {
 
   std::uint64_t segment_bytes_ = 0;
   std::atomic<std::uint64_t> value_count_ = 0;
+  std::atomic<std::uint64_t> expired_count_ = 0;
+  bool is_in_amendments_ = false;
   std::optional<std::string> selected_tenant_;
   std::optional<std::string> new_tenant_;
 };

@@ -10,6 +10,7 @@
 #include <list>
 
 #include "core/base/errors.h"
+#include "core/node/access.h"
 #include "core/node/scan_amender.h"
 #include "tools/cli/parallel_sessions.h"
 #include "tools/cli/table.h"
@@ -198,7 +199,9 @@ ExportSummary scan_values(Node& node, const std::string& tenant, BackupWriter& w
         RACKPOOL_TRY(writer.write_block(payload));
         payload.clear();
       }
-      append_record({entry.key, entry.value}, payload);
+      append_record({entry.key, entry.value,
+                     detail::Access::convert_to_unix_time(thread.session, entry.info.expiry)},
+                    payload);
       ++value_count;
       return {};
     };
@@ -273,8 +276,9 @@ Result<ExportSummary> export_values(Node& node, const std::string& tenant, Backu
   RACKPOOL_ASSIGN(session, node.open_session());
   std::list<RecordSpool> spools;
   spools.emplace_back(spool_directory);
-  ScanAmender amender(session, tenant, [&](Key key, std::optional<Bytes> value) {
-    return spools.back().add_record({key, value});
+  ScanAmender amender(session, tenant, [&](Key key, std::optional<Bytes> value, ExpiryTime expiry) {
+    return spools.back().add_record(
+        {key, value, detail::Access::convert_to_unix_time(session, expiry)});
   });
   RACKPOOL_ASSIGN(summary,
                   scan_beside_amender(node, tenant, writer, amender, spools, spool_directory));

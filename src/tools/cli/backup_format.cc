@@ -12,7 +12,8 @@ namespace rackpool::cli {
 namespace {
 
 constexpr std::string_view kMagic = "RackPool export\n";
-constexpr char kFormatVersion = 2;
+constexpr char kFormatVersion = 3;
+constexpr std::uint16_t kExpiryFlag = 1U << 15;
 constexpr std::uint32_t kErasedValueBytes = UINT32_MAX;
 
 struct BlockHeader {
@@ -26,8 +27,9 @@ struct [[gnu::packed]] RecordHeader {
   std::uint32_t value_bytes;
 };
 
-constexpr std::size_t kMaxPayloadBytes =
-    kBackupBlockBytes + sizeof(RecordHeader) + kMaxTenantBytes + kMaxKeyBytes + kMaxValueBytes;
+constexpr std::size_t kMaxPayloadBytes = kBackupBlockBytes + sizeof(RecordHeader) +
+                                         sizeof(BackupRecord::expiry_time) + kMaxTenantBytes +
+                                         kMaxKeyBytes + kMaxValueBytes;
 
 std::uint64_t compute_checksum(std::string_view payload, std::uint64_t previous_checksum) {
   return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_checksum);
@@ -66,11 +68,14 @@ bool has_valid_remainder(std::FILE* file, std::uint64_t& offset) {
 
 void append_record(const BackupRecord& record, std::string& payload) {
   const Bytes value = record.value.value_or(Bytes());
+  const bool has_expiry = record.value && record.expiry_time != 0;
   const RecordHeader header{
       static_cast<std::uint8_t>(record.key.tenant.size()),
-      static_cast<std::uint16_t>(record.key.name.size()),
+      static_cast<std::uint16_t>(record.key.name.size() | (has_expiry ? kExpiryFlag : 0)),
       record.value ? static_cast<std::uint32_t>(value.size()) : kErasedValueBytes};
   payload.append(reinterpret_cast<const char*>(&header), sizeof header)
+      .append(reinterpret_cast<const char*>(&record.expiry_time),
+              has_expiry ? sizeof record.expiry_time : 0)
       .append(record.key.tenant)
       .append(record.key.name)
       .append(reinterpret_cast<const char*>(value.data()), value.size());
@@ -81,17 +86,21 @@ Result<BackupRecord> take_record(std::string_view& payload) {
   std::memcpy(&header, payload.data(), std::min(sizeof header, payload.size()));
   const bool is_erased = header.value_bytes == kErasedValueBytes;
   if (is_erased) header.value_bytes = 0;
+  std::uint64_t expiry_time = 0;
+  const std::size_t expiry_bytes = (header.key_bytes & kExpiryFlag) != 0 ? sizeof expiry_time : 0;
+  header.key_bytes &= ~kExpiryFlag;
   if (payload.size() <
-      sizeof header + header.tenant_bytes + header.key_bytes + header.value_bytes) {
+      sizeof header + expiry_bytes + header.tenant_bytes + header.key_bytes + header.value_bytes) {
     return make_error(ErrorCode::corrupt, "a record of the export extends beyond its block");
   }
   const auto take_bytes = [&](std::size_t size) {
     return std::exchange(payload, payload.substr(size)).substr(0, size);
   };
   take_bytes(sizeof header);
+  std::memcpy(&expiry_time, take_bytes(expiry_bytes).data(), expiry_bytes);
   const Key key{take_bytes(header.tenant_bytes), take_bytes(header.key_bytes)};
   if (is_erased) return BackupRecord{key};
-  return BackupRecord{key, to_bytes(take_bytes(header.value_bytes))};
+  return BackupRecord{key, to_bytes(take_bytes(header.value_bytes)), expiry_time};
 }
 
 void BackupWriter::set_header(std::string_view tenant) {

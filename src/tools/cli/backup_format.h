@@ -4,7 +4,10 @@
 //   section: block of records ... | empty block
 //   block:   u64 payload size | u64 checksum | payload
 //   first:   u8 format version | the tenant, or nothing in an export of all tenants
-//   record:  u8 tenant size | u16 key size | u32 value size | tenant | key | value
+//   record:  u8 tenant size | u16 key size | u32 value size | u64 expiry | tenant | key | value
+//
+// Only a value that expires has the expiry, a Unix time in milliseconds, and bit 15 set in its key
+// size. Versions 1 and 2 have no such values.
 //
 // The amendments override the scanned records, in order; see core/node/scan_amender.h. One with a
 // value size of 2^32 - 1 erases its key. Version 1 has no amendment section.
@@ -39,6 +42,8 @@ struct BackupRecord {
   Key key;
   // Without one, the record erases the key.
   std::optional<Bytes> value;
+  // In Unix milliseconds, or 0 if the value never expires.
+  std::uint64_t expiry_time = 0;
 };
 
 void append_record(const BackupRecord& record, std::string& payload);

@@ -1,7 +1,9 @@
-// rackpool put, get and erase.
+// rackpool put, get, ttl and erase.
 
+#include <iomanip>
 #include <iostream>
 
+#include "core/base/units.h"
 #include "services/daemon/client.h"
 #include "services/support/files.h"
 #include "tools/cli/command.h"
@@ -36,13 +38,43 @@ class KeyCommand : public Command {
 
 class PutCommand : public KeyCommand {
  public:
+  void add_options(CLI::App& parser) override {
+    KeyCommand::add_options(parser);
+    parser.add_option("--ttl", time_to_live_, "Expire the value after this duration, such as 90s")
+        ->type_name("DURATION");
+  }
+
   Result<int> run_command(const GlobalOptions& options) override {
+    daemon::Message request{{"operation", "put"}};
+    if (time_to_live_) {
+      RACKPOOL_ASSIGN(duration, parse_duration(*time_to_live_));
+      request["time_to_live_ns"] = duration.count();
+    }
     RACKPOOL_ASSIGN(value, daemon::read_descriptor(STDIN_FILENO, "standard input", kMaxValueBytes));
     if (value.size() > kMaxValueBytes) {
       return make_error(ErrorCode::invalid_argument,
                         concatenate("the value exceeds the limit of ", kMaxValueBytes, " bytes"));
     }
-    RACKPOOL_TRY(send_request(options, {{"operation", "put"}, {"value", std::move(value)}}));
+    request["value"] = std::move(value);
+    RACKPOOL_TRY(send_request(options, std::move(request)));
+    return 0;
+  }
+
+ private:
+  std::optional<std::string> time_to_live_;
+};
+
+class TimeToLiveCommand : public KeyCommand {
+ public:
+  Result<int> run_command(const GlobalOptions& options) override {
+    RACKPOOL_ASSIGN(result, send_request(options, {{"operation", "ttl"}}));
+    if (result.contains("time_to_live_ns")) {
+      const std::chrono::duration<double> duration =
+          Duration(result.at("time_to_live_ns").get<std::int64_t>());
+      std::cout << std::fixed << std::setprecision(3) << duration.count() << '\n';
+    } else {
+      std::cout << "never\n";
+    }
     return 0;
   }
 };
@@ -93,6 +125,8 @@ const CommandRegistration<PutCommand> put_registration("put", CommandGroup::data
                                                        "Save standard input as a key's value");
 const CommandRegistration<GetCommand> get_registration("get", CommandGroup::data,
                                                        "Write a key's value to standard output");
+const CommandRegistration<TimeToLiveCommand> ttl_registration(
+    "ttl", CommandGroup::data, "Print the seconds until a key's value expires");
 const CommandRegistration<EraseCommand> erase_registration("erase", CommandGroup::data,
                                                            "Remove a key");
 

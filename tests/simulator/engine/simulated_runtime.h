@@ -12,6 +12,7 @@ class SimulatedRuntime final : public Runtime {
   SimulatedRuntime(Scheduler& scheduler, Process& process, std::uint64_t seed);
 
   TimePoint get_time() override;
+  Duration get_wall_time() override { return wall_offset_ + scheduler_.get_time(); }
   std::uint64_t get_random() override { return random_.draw_bits(); }
   std::unique_ptr<Thread> start_thread(const char* name, ThreadPriority priority,
                                        std::function<void()> body) override;
@@ -24,6 +25,7 @@ class SimulatedRuntime final : public Runtime {
   // that they still expire while it is stopped: every wait may return early.
   void set_clock_rate(std::int64_t percent);
   void advance_clock(Duration duration) { clock_base_ += duration; }
+  void shift_wall_time(Duration duration) { wall_offset_ += duration; }
 
  private:
   [[nodiscard]] Duration convert_timeout(Duration timeout) const;
@@ -35,6 +37,7 @@ class SimulatedRuntime final : public Runtime {
   TimePoint clock_base_;
   Duration virtual_base_;
   std::int64_t clock_percent_ = 100;
+  Duration wall_offset_ = std::chrono::hours(500'000);
 };
 
 }  // namespace rackpool::simulation

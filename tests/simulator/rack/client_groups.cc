@@ -72,7 +72,7 @@ void Client::scan_values(bool is_amended) {
     if (!index) world_.recorder.report_violation("values", "a scan returned an unknown key");
     return *index;
   };
-  ScanAmender amender(*session_, "", [&](Key key, std::optional<Bytes> value) {
+  ScanAmender amender(*session_, "", [&](Key key, std::optional<Bytes> value, ExpiryTime) {
     amendments[get_index(key)] =
         value ? ReadValue{ValueInfo{value->size()}, {value->begin(), value->end()}} : ReadValue{};
     return Status();

@@ -1,0 +1,222 @@
+// Expiry in a rack whose nodes have unrelated uptimes, and whose wall clocks jump.
+#include <gtest/gtest.h>
+
+#include "core/node/access.h"
+#include "core/node/member.h"
+#include "simulator/campaign.h"
+#include "simulator/rack/rack.h"
+#include "simulator/run.h"
+
+namespace rackpool::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kNodeCount = 3;
+constexpr Duration kMaxLateness = 1s;
+
+// Writes each key once, and checks every read against the virtual time.
+class ExpiryScenario {
+ public:
+  explicit ExpiryScenario(World& world) : world_(world), rack_(world, [](Rack&, NodeProcess&) {}) {}
+
+  void start_node(std::uint32_t id, Duration wall_error = {}) {
+    rack_.start_node(NodeId{id});
+    get_process(id).runtime.set_clock_rate(100);
+    get_process(id).runtime.shift_wall_time(wall_error);
+  }
+  void crash_node(std::uint32_t id) { rack_.crash_node(NodeId{id}); }
+  void start_all_nodes() {
+    for (std::uint32_t id = 0; id < kNodeCount; ++id) start_node(id);
+    for (std::uint32_t id = 0; id < kNodeCount; ++id) wait_for_join(id);
+  }
+  void wait_for_join(std::uint32_t id) {
+    while (get_process(id).node == nullptr) world_.scheduler.sleep_for(1ms);
+  }
+  NodeProcess& get_process(std::uint32_t id) { return rack_.get_process(NodeId{id}); }
+
+  std::uint32_t find_timekeeper() {
+    for (std::uint32_t id = 0;; id = (id + 1) % kNodeCount) {
+      bool is_timekeeper = false;
+      rack_.run_on_node(NodeId{id}, [&](Node& node) {
+        const auto member = detail::Access::get_member(node);
+        is_timekeeper = member && member->clock.is_timekeeper();
+      });
+      if (is_timekeeper) return id;
+      world_.scheduler.sleep_for(1ms);
+    }
+  }
+
+  void put_value(std::uint32_t id, Duration time_to_live) {
+    run_in_session(id, [&](Session& session) {
+      Value value{.name = std::to_string(values_.size()), .min_time = get_time() + time_to_live};
+      const ExpiryTime expiry = session.compute_expiry(time_to_live).value();
+      require_condition(session.put({"tenant", value.name}, {}, kAbsent, expiry).has_value(),
+                        "a put failed");
+      value.max_time = get_time() + time_to_live + kMaxLateness;
+      values_.push_back(value);
+    });
+  }
+
+  // Reads the values by a random one of the calls that can tell whether a key exists.
+  void check_values(std::uint32_t id) {
+    run_in_session(id, [&](Session& session) {
+      for (Value& value : values_) {
+        const Duration start_time = get_time();
+        if (start_time > value.max_time + 1s && value.was_absent) continue;
+        const bool is_present = has_value(session, {"tenant", value.name});
+        require_condition(is_present || get_time() >= value.min_time, "a value expired early");
+        require_condition(!is_present || start_time <= value.max_time, "a value expired late");
+        require_condition(!is_present || !value.was_absent, "an expired value returned");
+        value.was_absent = !is_present;
+      }
+    });
+  }
+
+  // Writes and reads on random running nodes.
+  void run_load(Duration duration) {
+    for (const Duration end_time = get_time() + duration; get_time() < end_time;) {
+      put_value(world_.random.draw_between(0, kNodeCount - 1),
+                1ms + world_.random.draw_duration(world_.random.draw_percent(50) ? 100ms : 2500ms));
+      for (int count = 0; count < 4; ++count) {
+        check_values(world_.random.draw_between(0, kNodeCount - 1));
+        world_.scheduler.sleep_for(world_.random.draw_duration(40ms));
+      }
+    }
+  }
+
+  void require_condition(bool holds, const char* message) {
+    if (!holds) world_.recorder.report_violation("scenario", message);
+  }
+  [[nodiscard]] bool is_value_absent(std::size_t index) const { return values_[index].was_absent; }
+
+ private:
+  struct Value {
+    std::string name;
+    Duration min_time;
+    Duration max_time{};
+    bool was_absent = false;
+  };
+
+  [[nodiscard]] Duration get_time() const { return world_.scheduler.get_time(); }
+
+  void run_in_session(std::uint32_t id, const std::function<void(Session&)>& body) {
+    rack_.run_on_node(NodeId{id}, [&](Node& node) {
+      Session session = node.open_session().value();
+      body(session);
+    });
+  }
+
+  bool has_value(Session& session, Key key) {
+    const int call_index = world_.random.draw_between(0, 15);
+    if (call_index == 0) {
+      bool was_visited = false;
+      const Status status = session.scan({}, [&](const ScanEntry& entry) {
+        was_visited |= entry.key.name == key.name;
+        return true;
+      });
+      require_condition(status.has_value(), "a scan failed");
+      return was_visited;
+    }
+    std::array<Lookup, 2> lookups{{{key}, {{"tenant", "absent"}}}};
+    const Status status = call_index < 4   ? session.erase(key, Version{1, 1})
+                          : call_index < 8 ? session.get_batch(lookups).and_then([&] {
+                              return lookups[0].result.map([](const ValueInfo&) {});
+                            })
+                                           : session.get(key, {}).map([](const ValueInfo&) {});
+    const bool is_present = status || has_error(status, ErrorCode::conflict);
+    require_condition(is_present || has_error(status, ErrorCode::not_found), "a read failed");
+    return is_present;
+  }
+
+  World& world_;
+  Rack rack_;
+  std::vector<Value> values_;
+};
+
+void expect_no_violation(const std::function<void(World&, ExpiryScenario&)>& script) {
+  constexpr std::uint64_t kSeedCount = 8;
+  const auto run_seed = [&](std::uint64_t seed) {
+    const Configuration configuration{.seed = seed,
+                                      .pool = {.pool_bytes = 64 * 16384,
+                                               .node_count = kNodeCount,
+                                               .index_capacity = 256,
+                                               .segment_bytes = 16384,
+                                               .renew_deadline = 1s,
+                                               .tick_interval = 20ms},
+                                      .cache_bytes = 16384,
+                                      .links = {.is_remote = seed % 2 == 0},
+                                      .schedule = {.round_trip = 100us}};
+    const auto run_scenario = [&](World& world) {
+      ExpiryScenario scenario(world);
+      scenario.start_all_nodes();
+      script(world, scenario);
+    };
+    return run_script(configuration, nullptr, run_scenario).violation;
+  };
+  for (const FailedCase& failure : run_campaign({kSeedCount}, run_seed).failures)
+    ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
+}
+
+Duration draw_clock_error(World& world) {
+  const Duration error = world.random.draw_percent(50) ? Duration(1h) : Duration(300ms);
+  return world.random.draw_percent(70) ? error : -error;
+}
+
+TEST(ExpiryTest, JumpsOfTheTimekeepersWallClockChangeNothing) {
+  expect_no_violation([](World& world, ExpiryScenario& scenario) {
+    for (int count = 0; count < 3; ++count) {
+      scenario.run_load(1s);
+      scenario.get_process(scenario.find_timekeeper())
+          .runtime.shift_wall_time(draw_clock_error(world));
+    }
+    scenario.run_load(4s);
+  });
+}
+
+TEST(ExpiryTest, NodesWithWrongWallClocksJoinAndTakeOver) {
+  expect_no_violation([](World& world, ExpiryScenario& scenario) {
+    for (int count = 0; count < 6; ++count) {
+      scenario.run_load(1s);
+      const std::uint32_t id = scenario.find_timekeeper();
+      scenario.crash_node(id);
+      scenario.run_load(1s);
+      scenario.start_node(id, draw_clock_error(world));
+      scenario.wait_for_join(id);
+    }
+    scenario.run_load(4s);
+  });
+}
+
+TEST(ExpiryTest, TheDowntimeOfAllNodesCountsOnce) {
+  expect_no_violation([](World& world, ExpiryScenario& scenario) {
+    scenario.put_value(0, 65s);
+    scenario.run_load(1s);
+    for (std::uint32_t id = 0; id < kNodeCount; ++id) scenario.crash_node(id);
+    world.scheduler.sleep_for(60s);
+    scenario.start_all_nodes();
+    scenario.run_load(6s);
+    scenario.require_condition(scenario.is_value_absent(0), "the first value has not expired");
+  });
+}
+
+TEST(ExpiryTest, ADamagedTimeWordExpiresNothingEarly) {
+  expect_no_violation([](World& world, ExpiryScenario& scenario) {
+    for (const std::uint64_t word : {std::uint64_t{0}, world.random.draw_bits()}) {
+      scenario.run_load(1s);
+      Node& node = *scenario.get_process(0).node;
+      const Task& task = world.scheduler.start_task(scenario.get_process(0).process, "damage", [&] {
+        const auto member = detail::Access::get_member(node);
+        member->port.register_thread();
+        const PoolOffset offset = member->layout.pool_time;
+        for (std::uint64_t seen = 0; seen != word;)
+          seen = member->port.compare_exchange(offset, seen, word);
+      });
+      world.scheduler.join_task(task);
+    }
+    scenario.run_load(4s);
+  });
+}
+
+}  // namespace
+}  // namespace rackpool::simulation
