@@ -97,15 +97,32 @@ constexpr std::array kCoreCases{"allocation_refused",
                                 "write_superseded",
                                 "writer_cleaned"};
 
+constexpr std::array kDeviceCases{
+    "deadlines.justified_fence", "devices.copy_abandoned",     "devices.copy_completed",
+    "devices.head_removed",      "devices.lost_message",       "devices.second_fault",
+    "devices.shard_restored",    "devices.tail_removed",       "replication.compared_replica",
+    "shard_change_repeated",     "shard_records_retransmitted"};
+
+std::vector<std::string_view> remove_reached_cases(std::vector<std::string_view> names,
+                                                   const CaseCounts& counts) {
+  std::erase_if(
+      names, [&](std::string_view name) { return counts.contains(name) && counts.at(name) != 0; });
+  return names;
+}
+
 }  // namespace
 
 std::vector<std::string_view> list_missed_cases(const CaseCounts& counts) {
   std::vector<std::string_view> names(kFaultNames.begin(), kFaultNames.end());
   names.insert(names.end(), kCheckerCases.begin(), kCheckerCases.end());
   names.insert(names.end(), kCoreCases.begin(), kCoreCases.end());
-  std::erase_if(
-      names, [&](std::string_view name) { return counts.contains(name) && counts.at(name) != 0; });
-  return names;
+  return remove_reached_cases(std::move(names), counts);
+}
+
+std::vector<std::string_view> list_missed_device_cases(const CaseCounts& counts) {
+  std::vector<std::string_view> names(kDeviceFaultNames.begin(), kDeviceFaultNames.end());
+  names.insert(names.end(), kDeviceCases.begin(), kDeviceCases.end());
+  return remove_reached_cases(std::move(names), counts);
 }
 
 }  // namespace rackpool::simulation

@@ -9,5 +9,7 @@ namespace rackpool::simulation {
 
 // Returns the required cases that have no count in `counts`.
 [[nodiscard]] std::vector<std::string_view> list_missed_cases(const CaseCounts& counts);
+// The same for the seeds with several devices.
+[[nodiscard]] std::vector<std::string_view> list_missed_device_cases(const CaseCounts& counts);
 
 }  // namespace rackpool::simulation

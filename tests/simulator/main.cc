@@ -119,7 +119,9 @@ int run_seeds(const Arguments& arguments) {
       arguments, seeds.size(),
       [&](std::uint64_t index) { return run_seed(arguments, seeds[index], nullptr).violation; },
       [&](std::uint64_t index) { return concatenate("seed ", seeds[index].seed); });
-  const std::vector<std::string_view> missed = list_missed_cases(result.case_counts);
+  const std::vector<std::string_view> missed = arguments.first_seed >= kFirstShardedSeed
+                                                   ? list_missed_device_cases(result.case_counts)
+                                                   : list_missed_cases(result.case_counts);
   for (const std::string_view name : missed) {
     if (arguments.requires_coverage) std::cout << "no run exercised the case " << name << '\n';
   }
@@ -195,6 +197,9 @@ int run_program(int argument_count, char** argument_values) {
                "Fail unless every checker's cases occurred");
   app.add_flag("--print-cases", arguments.prints_cases, "Print how often each case occurred");
   CLI11_PARSE(app, argument_count, argument_values);
+  if (std::ranges::count(arguments.features, "devices") != 0 &&
+      arguments.first_seed < kFirstShardedSeed)
+    arguments.first_seed += kFirstShardedSeed;
   // The trace must be complete even if the run ends in a failed assertion.
   if (arguments.traced_case) std::setvbuf(stdout, nullptr, _IOLBF, 0);
   if (!arguments.scenario.empty()) return enumerate_crash_points(arguments);

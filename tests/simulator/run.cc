@@ -1,5 +1,6 @@
 #include "simulator/run.h"
 
+#include "simulator/rack/device_faults.h"
 #include "simulator/rack/fault_injector.h"
 #include "simulator/rack/healthy_phase.h"
 #include "simulator/rack/workload.h"
@@ -39,11 +40,15 @@ RunResult run_random_rack(const Configuration& configuration, std::ostream* trac
     for (std::uint32_t id = 0; id < rack.get_node_count(); ++id) rack.start_node(NodeId{id});
     FaultInjector faults(world, rack);
     faults.start_random_faults();
+    std::optional<DeviceFaultInjector> device_faults;
+    if (world.devices) device_faults.emplace(world);
     world.scheduler.sleep_for(configuration.duration);
     world.policy.stop_preemptions();
+    if (device_faults) device_faults->wait_for_healing();
     faults.wait_for_healing();
     rack.wait_for_application_tasks();
     run_healthy_phase(world, rack);
+    if (world.devices) world.devices->check_replicas();
   });
 }
 

@@ -78,9 +78,9 @@ class Port {
   virtual void execute_unordered(std::span<WordOperation> operations) {
     execute_by_shard(operations);
   }
-  // As `execute`, but the order holds only among the permission, segment and usage words of one
-  // segment, within one bucket of the index, and among all other words. On several devices,
-  // `execute` takes a round trip for each change of shard, and this takes one in all.
+  // As `execute`, but within a run of operations on the index and on the permission, segment and
+  // usage words, only those on one bucket or one segment keep their order. On several devices, such
+  // a run takes one round trip, where `execute` takes one for each change of shard.
   virtual void execute_by_shard(std::span<WordOperation> operations) { execute(operations); }
   // On several devices, returns when every shard that is not lost has answered this port.
   void wait_for_shards() { link_->wait_for_shards(); }

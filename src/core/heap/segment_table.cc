@@ -267,7 +267,7 @@ bool SegmentTable::change_permission(Segment& segment, Permission desired) {
 }
 
 void SegmentTable::execute_owned(std::span<WordOperation> operations) {
-  port_.execute(operations);
+  port_.execute_by_shard(operations);
   for (const WordOperation& operation : operations) {
     if (operation.kind == Kind::compare_exchange && operation.result != operation.expected)
       port_.detach();
@@ -285,7 +285,7 @@ std::vector<WordOperation> SegmentTable::load_fields(std::span<const Segment> se
   loads.reserve(2 * segments.size());
   for (const Segment& segment : segments)
     loads.push_back({.offset = get_word_offset(segment.id, field_position)});
-  port_.execute(loads);
+  port_.execute_by_shard(loads);
   return loads;
 }
 
@@ -310,7 +310,7 @@ std::vector<Segment> SegmentTable::take_ownership(
     changes.push_back(
         make_change(segment, {port_.get_incarnation(), false, next.label, next.sealed_bytes}));
   }
-  port_.execute(changes);
+  port_.execute_by_shard(changes);
   std::vector<Segment> taken;
   for (std::size_t index = 0; index < segments.size(); ++index) {
     if (changes[index].result == changes[index].expected)
@@ -445,7 +445,7 @@ std::vector<SegmentId> SegmentTable::add_garbage(std::span<const Garbage> garbag
     operations.push_back({.offset = layout_.geometry.get_permission_offset(entry.segment)});
   // In memory, a second round trip costs less than a fence after each addition.
   if (port_.has_network_latency()) {
-    port_.execute(operations);
+    port_.execute_by_shard(operations);
   } else {
     port_.execute_unordered(std::span(operations).first(garbage.size()));
     port_.execute_unordered(std::span(operations).last(garbage.size()));
@@ -474,7 +474,7 @@ std::vector<SegmentId> SegmentTable::add_uncertain_bytes(std::vector<Garbage> en
 void SegmentTable::reset_garbage(std::span<const Segment> segments) {
   auto resets = make_stores(segments, kGarbageField,
                             [](const Segment&, std::uint64_t) { return kNoGarbageWord; });
-  port_.execute(resets);
+  port_.execute_by_shard(resets);
 }
 
 }  // namespace rackpool

@@ -223,7 +223,7 @@ void TransactionTable::recover_descriptors(std::uint64_t begin, std::uint64_t en
                          to_integer(entry.slot_offset) % kWordBytes == 0;
     slots.push_back({.offset = is_slot ? entry.slot_offset : layout_.transactions});
   }
-  port_.execute(slots);
+  port_.execute_by_shard(slots);
   ArenaVector<WordOperation> changes;
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const Orphan& orphan = orphans[index / kMaxAtomicWriteCount];
@@ -244,7 +244,7 @@ void TransactionTable::recover_descriptors(std::uint64_t begin, std::uint64_t en
                          set_state(expected, State::free), expected});
     }
   }
-  port_.execute(changes);
+  port_.execute_by_shard(changes);
 }
 
 void TransactionTable::remove_revoked_followers() const {
@@ -439,7 +439,7 @@ bool Transaction::place_markers(std::span<const WordOperation> changes,
     operations_.push_back({Kind::compare_exchange, changes[index].offset,
                            make_marker(changes[index], index).get_word(), changes[index].expected});
   }
-  port_.execute(operations_);
+  port_.execute_by_shard(operations_);
   bool has_all_markers = true;
   eviction = evictions.begin();
   for (const WordOperation& operation : std::span(operations_).subspan(first_slot_index)) {
@@ -482,7 +482,7 @@ Transaction::Outcome Transaction::finish(std::span<const WordOperation> changes,
   has_markers_ = false;
   operations_.push_back({Kind::compare_exchange, status_offset, status_, decided});
   if (RACKPOOL_MUTANT(free_descriptor_before_markers)) std::ranges::reverse(operations_);
-  if (outcome != Outcome::unknown) port_.execute(operations_);
+  if (outcome != Outcome::unknown) port_.execute_by_shard(operations_);
   return outcome;
 }
 

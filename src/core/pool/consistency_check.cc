@@ -160,7 +160,7 @@ class Checker {
       const SegmentId segment = layout_.get_segment_id(finding->reference.slot.get_offset());
       loads.push_back({.offset = layout_.geometry.get_permission_offset(segment)});
     }
-    port_.execute(loads);
+    port_.execute_by_shard(loads);
     for (std::size_t index = 0; index < findings.size(); ++index) {
       const Permission permission = Permission::decode(loads[index].result);
       if (permission == Permission{}) {

@@ -55,7 +55,7 @@ bool IndexAudit::poll_open_segments() {
   loads.reserve(awaited_.size());
   for (const AwaitedSegment& segment : awaited_)
     loads.push_back({.offset = layout_.geometry.get_permission_offset(segment.id)});
-  port_.execute(loads);
+  port_.execute_by_shard(loads);
   for (std::size_t index = 0; index < loads.size(); ++index) {
     AwaitedSegment& segment = awaited_[index];
     const Permission permission = Permission::decode(loads[index].result);

@@ -151,7 +151,7 @@ void clear_tentative_slots(Port& port, const Layout& layout, SectionStack& secti
             clear_slot(offset, word);
         });
   }
-  port.execute(clears);
+  port.execute_by_shard(clears);
 }
 
 }  // namespace rackpool

@@ -266,7 +266,8 @@ void BlockChecker::change_slot(Incarnation issuer, std::uint64_t previous, std::
   Incarnation writer = issuer;
   if (is_committed(previous)) {
     const std::span<Line> lines = get_lines(decode_slot(previous));
-    if (value == kNoValue) {
+    // On several devices, a detached node's commit may take effect after its call has returned.
+    if (value == kNoValue && (!pool_.has_back_end() || fences_.is_attached(issuer))) {
       value = lines[0].value;
       writer = lines[0].writer;
     }

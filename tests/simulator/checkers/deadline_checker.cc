@@ -31,6 +31,12 @@ void DeadlineChecker::end_impairment(NodeId node_id) {
   }
 }
 
+void DeadlineChecker::extend_failover(Duration end_time) {
+  if (failover_end_ < scheduler_.get_time() - lease_duration_)
+    failover_start_ = scheduler_.get_time();
+  machine_stall_end_ = failover_end_ = end_time;
+}
+
 void DeadlineChecker::begin_join(NodeId node_id) {
   nodes_[to_integer(node_id)].last_join_start = scheduler_.get_time();
 }
@@ -40,7 +46,7 @@ bool DeadlineChecker::check_fenced(Incarnation incarnation, Duration failure_tim
     return node.is_attached && node.attach_time <= failure_time &&
            node.is_healthy_since(failure_time);
   });
-  if (!is_enabled_ || !has_healthy_node) return false;
+  if (!is_enabled_ || !has_healthy_node || failover_end_ > failure_time) return false;
   RACKPOOL_COUNT_CASE("deadlines.fence");
   if (!fences_.is_revoked(incarnation)) {
     recorder_.report_violation("deadlines", format_incarnation(incarnation), " failed at ",
@@ -74,7 +80,7 @@ void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_ti
            peer.is_healthy_since(failure_time);
   });
   if (!is_enabled_ || (has_peer && !has_healthy_peer) || !node.is_healthy_since(resume_time) ||
-      node.last_clock_fault_end >= node.attach_time) {
+      node.last_clock_fault_end >= node.attach_time || failover_end_ > failure_time) {
     return;
   }
   RACKPOOL_COUNT_CASE("deadlines.detachment_after_pause");
@@ -96,7 +102,8 @@ void DeadlineChecker::check_sealed(Incarnation incarnation, Duration link_time) 
 }
 
 bool DeadlineChecker::is_fence_justified(const NodeHealth& victim, Incarnation actor) const {
-  const Duration window_start = scheduler_.get_time() - lease_duration_;
+  Duration window_start = scheduler_.get_time() - lease_duration_;
+  if (failover_end_ > window_start) window_start = failover_start_ - lease_duration_;
   // A fault that ended before an incarnation's first lease began is no reason to fence it.
   if (!victim.is_healthy_since(std::max(window_start, victim.lease_start))) return true;
   if (actor == Incarnation::none) return false;

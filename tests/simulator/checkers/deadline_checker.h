@@ -21,6 +21,10 @@ class DeadlineChecker final : public PoolObserver {
   // Every node stops until `end_time`. That excuses a late sealing, but no fence.
   void begin_machine_stall(Duration end_time) { machine_stall_end_ = end_time; }
 
+  // Calls may wait for a failover from now until `end_time`. That delays sealings and fences, but
+  // excuses no fence.
+  void extend_failover(Duration end_time);
+
   // The node's next incarnation counts its first lease from now, which is before its attach.
   void begin_join(NodeId node_id);
 
@@ -67,6 +71,9 @@ class DeadlineChecker final : public PoolObserver {
   Duration lease_duration_;
   Duration sealing_deadline_;
   Duration machine_stall_end_ = Duration::min();
+  // Of the latest series of failovers that are less than `lease_duration` apart.
+  Duration failover_start_ = Duration::min();
+  Duration failover_end_ = Duration::min();
   bool is_enabled_;
   std::vector<NodeHealth> nodes_;
 };

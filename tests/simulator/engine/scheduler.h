@@ -76,7 +76,15 @@ class Scheduler {
 
   [[nodiscard]] Duration get_time() const { return now_; }
   [[nodiscard]] std::uint64_t get_step_count() const { return step_count_; }
-  [[nodiscard]] Task& get_current_task() const { return *current_; }
+  [[nodiscard]] Task& get_current_task() const {
+    return acting_task_ != nullptr ? *acting_task_ : *current_;
+  }
+  // Calls `action`, which takes no step, as if `task` were the current one.
+  void run_as_task(Task& task, const std::function<void()>& action) {
+    acting_task_ = &task;
+    action();
+    acting_task_ = nullptr;
+  }
 
   // The following are called by tasks.
   [[noreturn]] void stop();
@@ -118,6 +126,7 @@ class Scheduler {
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue_;
   StepPolicy step_policy_ = [](std::uint32_t) { return Duration(1); };
   Task* current_ = nullptr;
+  Task* acting_task_ = nullptr;
   // A finished task whose stack can be recycled once another task runs.
   Task* finished_task_ = nullptr;
   Duration now_{};

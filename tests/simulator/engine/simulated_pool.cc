@@ -43,6 +43,7 @@ SimulatedPool::SimulatedPool(Scheduler& scheduler, Recorder& recorder, const Geo
       ports_(geometry.port_count) {}
 
 std::shared_ptr<Fabric> SimulatedPool::open_fabric() {
+  if (back_end_ != nullptr) return back_end_->open_fabric();
   return std::make_shared<SimulatedFabric>(*this);
 }
 
@@ -183,6 +184,7 @@ Status SimulatedPool::inject_fault(NodeId node_id, LinkFault fault, Duration amo
     return make_error(ErrorCode::invalid_argument,
                       concatenate("node id ", to_integer(node_id), " is out of range"));
   }
+  if (back_end_ != nullptr) back_end_->inject_fault(node_id, fault, amount);
   PortConditions& conditions = ports_[to_integer(node_id)];
   switch (fault) {
     case LinkFault::stall:
@@ -204,6 +206,7 @@ Status SimulatedPool::inject_fault(NodeId node_id, LinkFault fault, Duration amo
 }
 
 void SimulatedPool::release_links(const Process& process) {
+  if (back_end_ != nullptr) return back_end_->release_links(process);
   for (PortConditions& conditions : ports_) {
     if (conditions.link == nullptr || &conditions.link->get_process() != &process) continue;
     std::exchange(conditions.link, nullptr)->write_back_random_lines();

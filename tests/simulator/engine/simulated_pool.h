@@ -50,6 +50,16 @@ struct LinkOptions {
   Duration max_host_delay{};
 };
 
+// Serves the links of a SimulatedPool in its stead. See that class for each function.
+class PoolBackEnd {
+ public:
+  virtual ~PoolBackEnd() = default;
+
+  [[nodiscard]] virtual std::shared_ptr<Fabric> open_fabric() = 0;
+  virtual void inject_fault(NodeId node_id, LinkFault fault, Duration amount) = 0;
+  virtual void release_links(const Process& process) = 0;
+};
+
 class SimulatedLink;
 
 class SimulatedPool {
@@ -60,6 +70,8 @@ class SimulatedPool {
   // Returns the view of the pool that the current task's process uses. Its links are subject to
   // the faults of the node id that they attach as.
   [[nodiscard]] std::shared_ptr<Fabric> open_fabric();
+  void set_back_end(PoolBackEnd& back_end) { back_end_ = &back_end; }
+  [[nodiscard]] bool has_back_end() const { return back_end_ != nullptr; }
   void add_observer(PoolObserver& observer) { observers_.push_back(&observer); }
 
   [[nodiscard]] const Geometry& get_geometry() const { return device_.get_geometry(); }
@@ -81,6 +93,7 @@ class SimulatedPool {
   }
 
  private:
+  friend class ReplicationChecker;
   friend class SimulatedFabric;
   friend class SimulatedLink;
 
@@ -138,6 +151,7 @@ class SimulatedPool {
   Device device_;
   DirectExecutor executor_{device_};
   LinkOptions options_;
+  PoolBackEnd* back_end_ = nullptr;
   std::vector<PortConditions> ports_;
   std::vector<HostState> hosts_{ports_.size()};
   Process& host_process_ = scheduler_.create_process("hosts");

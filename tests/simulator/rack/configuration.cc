@@ -57,6 +57,19 @@ void draw_pool(Random& random, Configuration& configuration) {
   configuration.links.max_revocation_time = pool.tick_interval * random.draw_below(3);
 }
 
+// The timeouts of a failover are those of the product, so the leases are too.
+void adapt_pool_to_devices(Random& random, Configuration& configuration) {
+  PoolOptions& pool = configuration.pool;
+  configuration.device_count = random.draw_from({3, 3, 4});
+  // A stripe has 8 segments.
+  if (random.draw_percent(60)) pool.pool_bytes += random.draw_between(4, 20) * pool.segment_bytes;
+  pool.renew_deadline = 1s;
+  pool.lease_duration = 2s;
+  pool.tick_interval = pool.renew_deadline / 24;
+  configuration.links = {.is_remote = true};
+  configuration.format.has_pins = false;
+}
+
 void draw_schedule(Random& random, Configuration& configuration) {
   const PoolOptions& pool = configuration.pool;
   ScheduleOptions& schedule = configuration.schedule;
@@ -87,6 +100,11 @@ void draw_weights(Random& random, std::uint64_t enabled_percent, Weights<Kind>& 
 
 void draw_faults(Random& random, Configuration& configuration) {
   draw_weights(random, 35, configuration.faults);
+  // These change the specification's memory, which the devices would not see.
+  for (const auto kind :
+       {FaultKind::epoch_jumps, FaultKind::wild_stores, FaultKind::plausible_damage}) {
+    if (configuration.device_count > 1) configuration.faults[kind] = 0;
+  }
   const bool has_faults = random.draw_percent(75) && configuration.faults.get_total() != 0;
   if (!has_faults || random.draw_percent(50)) {
     configuration.faults[FaultKind::wild_stores] = 0;
@@ -101,6 +119,21 @@ void draw_faults(Random& random, Configuration& configuration) {
   if (configuration.has_damage()) configuration.format.fingerprint_bits = 16;
   // Only checksums detect damage. Without damage they could only hide a defect.
   configuration.has_checksums = configuration.has_damage() || random.draw_percent(25);
+}
+
+void draw_device_faults(Random& random, Configuration& configuration) {
+  ShardedPoolOptions& devices = configuration.devices;
+  devices.network.latency = configuration.schedule.round_trip / 8;
+  // A lost record waits for two ticks of its device, which would add up in a read section.
+  if (!configuration.has_deadlines()) devices.network.loss_permille = random.draw_from({0, 2, 10});
+  devices.network.repetition_permille = random.draw_from({0, 5, 50});
+  devices.detection_time = random.draw_from<Duration>({50ms, 300ms, 300ms, 1550ms});
+  devices.max_map_delay = random.draw_from<Duration>({1ms, 30ms, 200ms});
+  draw_weights(random, 45, configuration.device_faults);
+  configuration.device_faults[DeviceFaultKind::restart_of_all] /= 3;
+  if (configuration.device_faults.get_total() == 0) return;
+  configuration.device_fault_count = random.draw_logarithmic(1, 10);
+  configuration.duration = std::max(configuration.duration, 3 * configuration.pool.renew_deadline);
 }
 
 void draw_workload(Random& random, Configuration& configuration) {
@@ -170,8 +203,10 @@ Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count) {
   Random random(seed);
   Configuration configuration{.seed = seed, .pool = {.node_count = node_count}};
   draw_pool(random, configuration);
+  if (seed >= kFirstShardedSeed) adapt_pool_to_devices(random, configuration);
   draw_schedule(random, configuration);
   draw_faults(random, configuration);
+  if (seed >= kFirstShardedSeed) draw_device_faults(random, configuration);
   draw_workload(random, configuration);
   return configuration;
 }
@@ -181,6 +216,12 @@ std::vector<std::string_view> list_features(const Configuration& configuration) 
                                                                        : "no_deadlines"};
   features.emplace_back(configuration.has_damage() ? "damage" : "no_damage");
   if (configuration.links.is_remote) features.emplace_back("remote");
+  if (configuration.device_count > 1) features.emplace_back("devices");
+  if (configuration.device_count > 1 &&
+      configuration.devices.detection_time > configuration.pool.renew_deadline)
+    features.emplace_back("slow_failover");
+  if (configuration.device_fault_count != 0)
+    append_frequent_kinds(configuration.device_faults, kDeviceFaultNames, features);
   if (configuration.links.is_native) features.emplace_back("native");
   if (configuration.format.has_pins) features.emplace_back("pins");
   if (configuration.workload.has_token_group) features.emplace_back("token_group");
@@ -217,7 +258,9 @@ std::string describe_configuration(const Configuration& configuration) {
       " keys, max_value_bytes ", workload.max_value_bytes,                                     //
       ", operation weights", format_weights(workload.operations, kOperationNames),             //
       "\n  faults: ", configuration.fault_count, " in ", format_duration(configuration.duration),
-      ", fault weights", format_weights(configuration.faults, kFaultNames));
+      ", fault weights", format_weights(configuration.faults, kFaultNames),
+      "\n  devices: ", configuration.device_count, " with ", configuration.device_fault_count,
+      " faults,", format_weights(configuration.device_faults, kDeviceFaultNames));
 }
 
 }  // namespace rackpool::simulation

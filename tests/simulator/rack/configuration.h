@@ -8,7 +8,7 @@
 
 #include "core/layout/layout.h"
 #include "core/node/tuning.h"
-#include "simulator/engine/simulated_pool.h"
+#include "simulator/devices/sharded_pool.h"
 #include "simulator/engine/step_policy.h"
 
 namespace rackpool::simulation {
@@ -49,6 +49,23 @@ enum class FaultKind {
   count,
 };
 
+enum class DeviceFaultKind {
+  kill,
+  erase,
+  old_memory,
+  pause,
+  cut,
+  false_suspicion,
+  restart_of_all,
+  count,
+};
+
+// The pools of the seeds from this one on have several devices.
+inline constexpr std::uint64_t kFirstShardedSeed = 1'000'000'000;
+
+inline constexpr std::array<std::string_view, to_integer(DeviceFaultKind::count)> kDeviceFaultNames{
+    "device_kill", "device_erase",    "device_old_memory", "device_pause",
+    "device_cut",  "false_suspicion", "restart_of_all"};
 inline constexpr std::array<std::string_view, to_integer(OperationKind::count)> kOperationNames{
     "get",       "get_batch",  "read_views",   "put",           "conditional_put", "publish_draft",
     "erase",     "lock",       "read_pages",   "stream_pages",  "change_pages",    "check_pool",
@@ -119,6 +136,10 @@ struct Configuration {
   WorkloadOptions workload;
   Weights<FaultKind> faults;
   std::uint32_t fault_count = 0;
+  std::uint32_t device_count = 1;
+  ShardedPoolOptions devices;
+  Weights<DeviceFaultKind> device_faults;
+  std::uint32_t device_fault_count = 0;
   // How long the clients run and faults begin.
   Duration duration{};
 
@@ -134,7 +155,8 @@ struct Configuration {
 // A `node_count` of 0 lets the seed choose.
 [[nodiscard]] Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count = 0);
 // Returns the operations and faults that make up at least a quarter of their kind, "deadlines" or
-// "no_deadlines", "damage" or "no_damage", and "remote" and "one_node" if they apply.
+// "no_deadlines", "damage" or "no_damage", and "remote", "devices", "slow_failover" and "one_node"
+// if they apply.
 [[nodiscard]] std::vector<std::string_view> list_features(const Configuration& configuration);
 [[nodiscard]] std::string describe_configuration(const Configuration& configuration);
 

@@ -91,7 +91,9 @@ void Rack::run_node(NodeProcess& process) {
     Result<Node> node =
         detail::Access::join(open_fabric, process.runtime, options, configuration.tuning);
     if (!node) {
-      if (node.error().code != ErrorCode::unavailable) {
+      // With several devices, the close of a crashed predecessor's connection may arrive late.
+      if (node.error().code != ErrorCode::unavailable &&
+          !(world_.devices && node.error().code == ErrorCode::conflict)) {
         world_.recorder.report_violation("error_codes", "join: ", node.error().describe());
       }
       world_.scheduler.sleep_for(4 * configuration.pool.tick_interval);

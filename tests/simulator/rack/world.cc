@@ -3,6 +3,7 @@
 #include "core/locks/grant_canary.h"
 #include "core/membership/replicated_counter.h"
 #include "core/node/access.h"
+#include "core/pool/creation/shard_plan.h"
 #include "simulator/engine/hooks.h"
 #include "simulator/engine/simulated_runtime.h"
 
@@ -45,6 +46,7 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
     set_mutant_enabled(kRarePathNames[index], (configuration.rare_path_mask >> index & 1) != 0);
   set_event_handler([this](std::string_view name, const EventArguments& arguments) {
     RACKPOOL_TRACE(recorder, name, "(", format_hex(arguments[0]), ", ", arguments[1], ")");
+    if (name.starts_with("shard_")) return devices->get_checker().handle_event(name, arguments);
     blocks.handle_event(name, arguments);
     if (name == "segment_freed") pins.check_bytes();
     if (name == "load_taken_over") pages.allow_concurrent_loads();
@@ -76,6 +78,10 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
     device.get_word(Geometry::get_port_offset(NodeId{0}))
         .store(PortWord{Incarnation{kMaxNodeCount}, PortState::revoked}.encode());
   }
+  if (configuration.device_count == 1) return;
+  devices = std::make_unique<ShardedPool>(scheduler, pool, recorder,
+                                          plan_shards(layout, configuration.device_count),
+                                          configuration.devices, random.draw_bits());
 }
 
 World::~World() { set_event_handler(nullptr); }

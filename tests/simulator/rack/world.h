@@ -58,6 +58,8 @@ struct World {
   DeadlineChecker deadlines;
   BlockChecker blocks;
   PinChecker pins{pool, recorder, layout};
+  // Null with one device.
+  std::unique_ptr<ShardedPool> devices;
   // Whether a client has seen the group's token, which then exists for ever.
   bool has_token = false;
   std::deque<AtomicPublish> atomic_publishes;

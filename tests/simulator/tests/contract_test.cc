@@ -1,6 +1,6 @@
 // The fabric contract on the simulator's back end.
 #include "fabric/contract_suite.h"
-#include "simulator/engine/simulated_pool.h"
+#include "simulator/devices/sharded_pool.h"
 #include "simulator/engine/simulated_runtime.h"
 #include "simulator/engine/step_policy.h"
 
@@ -20,13 +20,46 @@ void run_in_simulator(const Geometry& geometry, const ContractBackend::Body& bod
   EXPECT_TRUE(task.is_finished);
 }
 
+// Consecutive lines of control words belong to different shards.
+void run_on_devices(const Geometry& geometry, const ContractBackend::Body& body) {
+  Scheduler scheduler;
+  Recorder recorder(scheduler, nullptr);
+  const StepPolicy policy(scheduler, recorder, {.round_trip = std::chrono::microseconds(20)}, 1);
+  SimulatedPool pool(scheduler, recorder, geometry, 2, {});
+  const PoolOffset control = geometry.get_control_offset();
+  const ShardMap map{
+      .version = 1,
+      .geometry = geometry,
+      .device_count = 3,
+      .ranges = {{geometry.get_permission_offset({}), geometry.get_record_offset({}), 6},
+                 {control, control + geometry.control_bytes, 6},
+                 {geometry.get_segment_offset({}), geometry.get_end_offset(),
+                  geometry.segment_shift + 3}},
+      .chains = std::vector<ReplicaChain>(4)};
+  ShardedPool devices(scheduler, pool, recorder, map, {}, 4);
+  set_event_handler([&](std::string_view name, const EventArguments& arguments) {
+    devices.get_checker().handle_event(name, arguments);
+  });
+  Process& process = scheduler.create_process("contract");
+  SimulatedRuntime runtime(scheduler, process, 3);
+  scheduler.start_task(process, "body", [&] {
+    while (!devices.is_settled()) scheduler.sleep_for(std::chrono::milliseconds(1));
+    body(*pool.open_fabric(), runtime);
+    devices.check_replicas();
+    scheduler.stop();
+  });
+  scheduler.run();
+  set_event_handler(nullptr);
+  EXPECT_EQ(recorder.get_violation().value_or(Violation{}).message, "");
+}
+
 }  // namespace
 }  // namespace rackpool::simulation
 
 namespace rackpool {
 
 INSTANTIATE_TEST_SUITE_P(Simulator, FabricContract,
-                         testing::Values(ContractBackend{"simulator",
-                                                         simulation::run_in_simulator}));
+                         testing::Values(ContractBackend{"simulator", simulation::run_in_simulator},
+                                         ContractBackend{"devices", simulation::run_on_devices}));
 
 }  // namespace rackpool

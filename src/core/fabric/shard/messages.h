@@ -83,6 +83,10 @@ struct ShardOperation {
   std::uint64_t operand = 0;
   std::uint64_t expected = 0;
   std::uint64_t checksum = 0;
+
+  [[nodiscard]] WordOperation decode() const {
+    return {static_cast<WordOperation::Kind>(kind), offset, operand, expected, kAllOnes, checksum};
+  }
 };
 
 struct AttachRequest {

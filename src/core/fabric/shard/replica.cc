@@ -149,6 +149,14 @@ void Replica::detach_port(Incarnation incarnation) {
   if (state_.get_record().has_items()) finish_record();
 }
 
+void Replica::detach_all_ports() {
+  const std::scoped_lock lock(mutex_);
+  if (head_term_.load() == 0) return;
+  begin_record();
+  state_.detach_all_ports();
+  finish_record();
+}
+
 void Replica::handle_tick() {
   const std::scoped_lock lock(mutex_);
   if (!memory_->is_intact()) end_replica();

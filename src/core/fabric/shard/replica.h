@@ -29,6 +29,8 @@ class Replica {
   // Returns nullopt if the replica has ended.
   [[nodiscard]] std::optional<ReplicaStatus> get_status();
 
+  // Does nothing unless it is a head.
+  void detach_all_ports();
   [[nodiscard]] bool has_revoked(Incarnation incarnation) const {
     return state_.has_revoked(incarnation);
   }

@@ -17,6 +17,7 @@ struct MapHeader {
   std::uint64_t device_count;
   std::uint64_t range_count;
   std::uint64_t shard_count;
+  std::uint64_t restore_count;
   Geometry geometry;
 };
 
@@ -129,8 +130,8 @@ Error ShardMap::make_loss_error(ShardId shard) const {
 
 std::vector<std::byte> ShardMap::encode() const {
   std::vector<std::byte> bytes;
-  shard::append_value(
-      bytes, MapHeader{kMapMagic, version, device_count, ranges.size(), chains.size(), geometry});
+  shard::append_value(bytes, MapHeader{kMapMagic, version, device_count, ranges.size(),
+                                       chains.size(), restore_count, geometry});
   for (const StripedRange& range : ranges) shard::append_value(bytes, range);
   for (const ReplicaChain& chain : chains) {
     shard::append_value(
@@ -154,6 +155,7 @@ Result<ShardMap> ShardMap::decode(Bytes bytes) {
     return make_map_error("an invalid number of devices, shards or ranges");
   }
   ShardMap map{header.version, header.geometry, static_cast<std::uint32_t>(header.device_count)};
+  map.restore_count = header.restore_count;
   while (map.ranges.size() < header.range_count)
     map.ranges.push_back(reader.read_value<StripedRange>());
   while (map.chains.size() < header.shard_count) {
@@ -219,12 +221,15 @@ Status ShardMap::mark_lost(ShardId shard) {
 }
 
 Status ShardMap::restore_head(ShardId shard, ReplicaId previous, ChainMember head) {
-  return change_chain(*this, shard, "only a complete member can be restored, with a new replica id",
-                      [&](const ReplicaChain& chain) {
-                        return select_chain(
-                            chain.is_complete_member(previous) && head.replica != previous,
-                            {chain.term + 1, head});
-                      });
+  const auto restore_chain = [&](const ReplicaChain& chain) {
+    return select_chain(chain.is_complete_member(previous) && head.replica != previous,
+                        {chain.term + 1, head});
+  };
+  RACKPOOL_TRY(change_chain(*this, shard,
+                            "only a complete member can be restored, with a new replica id",
+                            restore_chain));
+  ++restore_count;
+  return {};
 }
 
 }  // namespace rackpool

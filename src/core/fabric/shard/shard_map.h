@@ -88,6 +88,8 @@ struct ShardMap {
   std::vector<StripedRange> ranges;
   // By ShardId. There are at least two, and their number never changes.
   std::vector<ReplicaChain> chains;
+  // How often `restore_head` has succeeded. The root detaches all ports when it rises.
+  std::uint64_t restore_count = 0;
 
   [[nodiscard]] std::uint32_t get_shard_count() const { return chains.size(); }
   [[nodiscard]] const ReplicaChain& get_chain(ShardId shard) const {

@@ -170,6 +170,12 @@ void ShardServer::adopt_map(const ShardMap& map) {
   self.for_each_replica([&](ShardId shard, Replica& replica) {
     if (!replica.adopt_chain(map.get_chain(shard))) ended_shards.push_back(shard);
   });
+  // A restored replica has detached them already, which a node would notice only on its next access
+  // to that shard.
+  const std::shared_ptr<Replica> root = self.find_replica(kRootShard);
+  if (root && map.restore_count != self.get_map()->restore_count &&
+      !RACKPOOL_MUTANT(keep_ports_after_restore))
+    root->detach_all_ports();
   self.set_map(map);
   for (const ShardId shard : ended_shards) self.replace_replica(shard, nullptr);
 }

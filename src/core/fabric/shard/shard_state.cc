@@ -1,5 +1,7 @@
 #include "core/fabric/shard/shard_state.h"
 
+#include "core/fabric/executor/exchange_chain.h"
+
 namespace rackpool::shard {
 namespace {
 
@@ -223,17 +225,15 @@ ResponseStatus ShardState::execute_once(const Request& request, std::vector<std:
 
 void ShardState::execute_operations(const Request& request, std::vector<std::byte>& response) {
   const Incarnation issuer = request.header.issuer;
+  ExchangeChain chain;
   response.reserve(response.size() + request.header.entry_count * kWordBytes);
   for (std::size_t index = 0; index < request.header.entry_count; ++index) {
-    const auto wire = request.get_entry<ShardOperation>(index);
-    WordOperation operation{static_cast<WordOperation::Kind>(wire.kind),
-                            wire.offset,
-                            wire.operand,
-                            wire.expected,
-                            kAllOnes,
-                            wire.checksum};
-    is_own_range(operation.offset, kWordBytes) ? executor_.execute(issuer, operation)
-                                               : executor_.detach(issuer);
+    WordOperation operation = request.get_entry<ShardOperation>(index).decode();
+    chain.execute_operation(operation, [&](WordOperation& plain) {
+      plain.result = kAllOnes;
+      is_own_range(plain.offset, kWordBytes) ? executor_.execute(issuer, plain)
+                                             : executor_.detach(issuer);
+    });
     append_value(response, operation.result);
   }
 }

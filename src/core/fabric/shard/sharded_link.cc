@@ -18,6 +18,11 @@ MutableBytes get_writable_bytes(T& value) {
   return std::as_writable_bytes(std::span(&value, 1));
 }
 
+bool has_exchanged(const WordOperation& operation) {
+  return operation.kind >= WordOperation::Kind::compare_exchange &&
+         operation.result == operation.expected;
+}
+
 // Replaces each ShardOperation of `request` with its offset, if all are intact loads.
 void convert_to_loads(ShardRequest& request) {
   constexpr std::size_t kFirstIndex = sizeof(RequestHeader) / kWordBytes;
@@ -89,33 +94,40 @@ bool ShardedLink::send_batch(RequestBatch& batch, Lane lane) {
   return false;
 }
 
-std::size_t ShardedLink::execute_prefix(std::span<WordOperation> operations, bool is_ordered) {
-  if (RACKPOOL_MUTANT(execute_shards_in_parallel)) is_ordered = false;
-  RequestBatch batch(map_.get_shard_count());
-  std::size_t count = 0;
-  for (; count < operations.size(); ++count) {
-    WordOperation& operation = operations[count];
-    const ShardId shard = map_.find_extent(operation.offset).shard;
-    ShardRequest* request = batch.find_latest_request(shard);
-    if (request == nullptr && is_ordered && count != 0) break;
-    if (request == nullptr) request = &batch.add_request(RequestType::execute, shard);
-    if (request->header.entry_count == kMaxEntryCount) break;
-    request->add_entry(ShardOperation{to_integer(operation.kind), operation.offset,
-                                      operation.operand, operation.expected, operation.checksum});
-    request->outputs.push_back(get_writable_bytes(operation.result));
+void ShardedLink::execute_operations(std::span<WordOperation> operations, bool is_ordered) {
+  using Kind = WordOperation::Kind;
+  for (std::size_t index = 0; index < operations.size();) {
+    const std::size_t first_index = index;
+    RequestBatch batch(map_.get_shard_count());
+    for (ShardId previous_shard{}; index < operations.size(); ++index) {
+      WordOperation operation = operations[index];
+      const ShardId shard = map_.find_extent(operation.offset).shard;
+      const bool is_chained = operation.kind == Kind::chained_compare_exchange;
+      if (index != first_index && shard != previous_shard &&
+          (is_ordered || is_chained || std::min(shard, previous_shard) == kRootShard) &&
+          !RACKPOOL_MUTANT(execute_shards_in_parallel)) {
+        break;
+      }
+      previous_shard = shard;
+      ShardRequest* request = batch.find_latest_request(shard);
+      if (request == nullptr) request = &batch.add_request(RequestType::execute, shard);
+      if (request->header.entry_count == kMaxEntryCount) break;
+      // A device skips a chained operation that starts a request.
+      if (is_chained && index == first_index && index != 0 &&
+          has_exchanged(operations[index - 1]) &&
+          operation.checksum == operation.compute_checksum()) {
+        operation = {Kind::compare_exchange, operation.offset, operation.operand,
+                     operation.expected};
+      }
+      request->add_entry(ShardOperation{to_integer(operation.kind), operation.offset,
+                                        operation.operand, operation.expected, operation.checksum});
+      request->outputs.push_back(get_writable_bytes(operations[index].result));
+    }
+    for (ShardRequest& request : batch.get_requests()) convert_to_loads(request);
+    if (send_batch(batch)) continue;
+    for (WordOperation& operation : operations.subspan(first_index)) operation.result = kAllOnes;
+    return;
   }
-  for (ShardRequest& request : batch.get_requests()) convert_to_loads(request);
-  if (send_batch(batch)) return count;
-  for (WordOperation& operation : operations) operation.result = kAllOnes;
-  return operations.size();
-}
-
-void ShardedLink::execute(std::span<WordOperation> operations) {
-  while (!operations.empty()) operations = operations.subspan(execute_prefix(operations, true));
-}
-
-void ShardedLink::execute_by_shard(std::span<WordOperation> operations) {
-  while (!operations.empty()) operations = operations.subspan(execute_prefix(operations, false));
 }
 
 // An empty read reaches both members.

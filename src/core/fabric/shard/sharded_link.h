@@ -18,8 +18,12 @@ class ShardedLink final : public Link {
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount);
 
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
-  void execute(std::span<WordOperation> operations) override;
-  void execute_by_shard(std::span<WordOperation> operations) override;
+  void execute(std::span<WordOperation> operations) override {
+    execute_operations(operations, /*is_ordered=*/true);
+  }
+  void execute_by_shard(std::span<WordOperation> operations) override {
+    execute_operations(operations, /*is_ordered=*/false);
+  }
   void wait_for_shards() override;
   void read_lines(std::span<const LineRead> reads) override;
   void write_lines(std::span<const LineWrite> writes) override;
@@ -43,9 +47,9 @@ class ShardedLink final : public Link {
  private:
   // Sends as the incarnation. Returns false, with the link detached, unless all succeeded.
   bool send_batch(RequestBatch& batch, Lane lane = Lane::words);
-  // Executes a prefix of `operations` in one round trip, and returns its size. With `is_ordered`,
-  // it lies in one shard.
-  std::size_t execute_prefix(std::span<WordOperation> operations, bool is_ordered);
+  // With `is_ordered`, each run of operations on one shard completes before the next is sent.
+  // Without, only the root's runs do.
+  void execute_operations(std::span<WordOperation> operations, bool is_ordered);
   template <typename Transfer>
   void transfer_lines(std::span<const Transfer> transfers);
   // `victims` are `revoking` in the root.
