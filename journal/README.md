@@ -446,6 +446,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 ### Decisions
 
 - [Access to an image is checked at the mount](decisions/access-check-at-the-mount.md)
+- [Starting an image before its layers are verified](decisions/lazy-starts.md)
 - [containerd's settings for registries](decisions/containerd-registry-settings.md)
 - [The containerd snapshotter](decisions/containerd-snapshotter.md)
 - [Operating under Kubernetes](decisions/kubernetes.md)

@@ -75,6 +75,23 @@ registry::Reference TestRegistry::push_image(const std::string& repository,
   return registry::Reference::parse(server_.get_host() + "/" + repository).value();
 }
 
+void TestRegistry::push_blob(const std::string& repository, const Digest& digest,
+                             std::string bytes) {
+  const std::lock_guard lock(mutex_);
+  layers_["/v2/" + repository + "/blobs/" + digest.to_string()] = std::move(bytes);
+}
+
+void TestRegistry::set_document(const std::string& repository, const std::string& path,
+                                std::string text) {
+  const std::lock_guard lock(mutex_);
+  documents_["/v2/" + repository + "/" + path] = std::move(text);
+}
+
+std::string TestRegistry::get_document(const std::string& repository, const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  return documents_.at("/v2/" + repository + "/" + path);
+}
+
 registry::Keychain TestRegistry::set_password(const std::string& repository,
                                               const std::string& password) {
   const std::lock_guard lock(mutex_);
@@ -107,7 +124,8 @@ MockResponse TestRegistry::handle_request(const MockRequest& request) {
       return {.status = 401, .headers = {"WWW-Authenticate: Basic realm=\"test\""}};
     }
   }
-  if (documents_.contains(request.target)) return serve_blob(request, documents_[request.target]);
+  const std::string path = request.target.substr(0, request.target.find('?'));
+  if (documents_.contains(path)) return serve_blob(request, documents_[path]);
   if (!layers_.contains(request.target)) return {.status = 404};
   MockResponse response = serve_blob(request, layers_[request.target]);
   if (layer_hook_) layer_hook_(request, response);
@@ -157,7 +175,7 @@ Result<Chain> StoreFixture::start_image(std::size_t index, const registry::Refer
                                         const std::string& tenant) {
   RACKPOOL_ASSIGN(image, get_store(index).pull(
                              {.tenant = tenant, .reference = reference, .is_for_start = true}));
-  return get_store(index).open_chain(tenant, image.chain_id);
+  return get_store(index).open_chain(tenant, image.tree_chain_id);
 }
 
 std::size_t StoreFixture::count_files(std::size_t index, const char* name) const {

@@ -35,6 +35,11 @@ class TestRegistry {
   // Adds `repository`:latest. Without `has_blobs`, the repository lacks the layers that it names.
   registry::Reference push_image(const std::string& repository,
                                  const std::vector<TestLayer>& layers, bool has_blobs = true);
+  // The blob counts as a layer for the hook and for `take_layer_bytes`.
+  void push_blob(const std::string& repository, const Digest& digest, std::string bytes);
+  // `path` follows the repository in a request's target, as "manifests/latest" does.
+  void set_document(const std::string& repository, const std::string& path, std::string text);
+  [[nodiscard]] std::string get_document(const std::string& repository, const std::string& path);
   // Makes the repository accept only this password, and returns a keychain with it.
   registry::Keychain set_password(const std::string& repository, const std::string& password);
   void delete_repository(const std::string& repository);
@@ -43,6 +48,7 @@ class TestRegistry {
   void set_available(bool is_available) { is_available_ = is_available; }
   // Returns the bytes of layers that were sent since the last call.
   std::uint64_t take_layer_bytes() { return layer_bytes_.exchange(0); }
+  [[nodiscard]] const std::string& get_host() const { return server_.get_host(); }
   std::size_t count_requests() { return server_.list_requests().size(); }
   MockResponse handle_request(const MockRequest& request);
 

@@ -27,6 +27,8 @@ namespace fs = std::filesystem;
 
 constexpr auto kOwnerTimeout = std::chrono::seconds(3);
 constexpr auto kRetryInterval = std::chrono::milliseconds(10);
+// A symbolic link in a bundle, whose target is the name of the container's tree.
+constexpr const char* kTreeLinkName = "tree";
 
 // A bundle is `containers_directory`/<container id>. It holds runc's state directory too.
 class Bundle {
@@ -96,8 +98,9 @@ Result<Bundle> create_bundle(const fs::path& containers_directory) {
 Status mount_root_file_system(const Bundle& bundle, const ContainerOptions& options) {
   if (::chdir(bundle.get_path().c_str()) != 0 ||
       ::symlink(options.tree.get_layers_directory().c_str(), kLayersName) != 0 ||
-      ::mkdir("upper", 0755) != 0 || ::chmod("upper", 0755) != 0 || ::chown("upper", 0, 0) != 0 ||
-      ::mkdir("work", 0700) != 0 || ::mkdir(kBundleRootName, 0700) != 0) {
+      ::symlink(options.tree.name.c_str(), kTreeLinkName) != 0 || ::mkdir("upper", 0755) != 0 ||
+      ::chmod("upper", 0755) != 0 || ::chown("upper", 0, 0) != 0 || ::mkdir("work", 0700) != 0 ||
+      ::mkdir(kBundleRootName, 0700) != 0) {
     return make_system_error(concatenate("prepare ", bundle.get_path()));
   }
   // These hide an image's symbolic links. runc 1.1 follows one at /dev outside the root, and then
@@ -199,8 +202,10 @@ void remove_abandoned_bundles(const fs::path& containers_directory) {
   }
 }
 
-void kill_containers(const fs::path& containers_directory) {
+void kill_containers(const fs::path& containers_directory, const std::string& tree_name) {
   for (const fs::path& path : list_bundles(containers_directory)) {
+    std::error_code error;
+    if (!tree_name.empty() && fs::read_symlink(path / kTreeLinkName, error) != tree_name) continue;
     auto command = Bundle(path).get_runc_command({"kill"});
     command.emplace_back("KILL");
     std::ignore = run_process(command);  // It fails for a container that is not running.

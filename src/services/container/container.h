@@ -25,7 +25,9 @@ void remove_abandoned_bundles(const std::filesystem::path& containers_directory)
 
 // Sends SIGKILL to every container in `containers_directory`, without waiting. Call it before
 // `remove_mount`, so that no container acts on the errors of an aborted mount.
-void kill_containers(const std::filesystem::path& containers_directory);
+// With `tree_name`, it kills only the containers of that tree.
+void kill_containers(const std::filesystem::path& containers_directory,
+                     const std::string& tree_name = {});
 
 // Kills every container in `containers_directory`, and removes its processes, cgroups and files.
 // Call `remove_mount` first: a process that waits for a FUSE reply cannot be killed.

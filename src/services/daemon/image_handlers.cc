@@ -97,7 +97,7 @@ Result<Message> handle_mount(ImageServices& services, const Message& request,
     preparation = std::async([&] { services.mounts->prepare_mount(); });
   }
   RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
-  const mount::TreeKey key{get_tenant(request), image.chain_id};
+  const mount::TreeKey key{get_tenant(request), image.tree_chain_id};
   RACKPOOL_ASSIGN(mounts, services.mounts->attach(key, pull_request.owner));
   if (is_for_container) services.mounts->begin_start(key);
   // No further container starts from an earlier version of the tag, so it need not stay cached.
@@ -146,6 +146,7 @@ Result<Message> list_images(ImageServices& services, const Message& request,
                     {"resident_bytes", image.resident_bytes},
                     {"shared_bytes", image.shared_bytes},
                     {"copy_bytes", image.copy_bytes},
+                    {"unverified_bytes", image.unverified_bytes},
                     {"is_mounted", image.is_mounted},
                     {"nodes", image.node_ids}});
   }

@@ -94,12 +94,22 @@ Result<ImageServices*> LazyImageServices::open_services() {
     spdlog::error("the mounts of {} containers or image volumes have no record", overlay_count);
     has_lost_overlays = true;
   };
+  const auto kill_tree_containers = [layout = layout_,
+                                     &has_lost_overlays =
+                                         services->has_lost_overlays](std::uint64_t tree_number) {
+    std::ignore = catch_exceptions([&] {
+      mount::mark_overlays_of_tree(layout.get_snapshots_directory(), tree_number);
+      has_lost_overlays = true;
+      mount::kill_containers(layout.get_containers_directory(), std::to_string(tree_number));
+    });
+  };
   const mount::MountOptions mount_options{
       .directory = layout_.get_mount_directory(),
       .idle_timeout = settings_.mount_idle_timeout,
       .on_lost_mount = kill_containers,
       .on_removed_mount = mark_overlays,
       .on_loaded_trees = mark_unrecorded_overlays,
+      .on_rejected_tree = kill_tree_containers,
       .dax_layers = services->dax_layers.get(),
       .pool_path = pool_path,
       .has_network_latency = settings_.transport == Transport::tcp};

@@ -89,6 +89,24 @@ void write_store_counters(const image::StoreCounters& counters, MetricWriter& wr
                        counters.pull_durations);
   writer.add_gauge("image_protected_bytes", "Bytes that this node's mounts protect from eviction.",
                    counters.protected_bytes);
+  const image::FillCounters& fills = counters.fills;
+  writer.add_gauge("image_fills",
+                   "Images that have started from an index and are not verified yet.",
+                   fills.running_count);
+  writer.add_gauge("image_fill_missing_bytes",
+                   "Bytes of those images that this node has not seen arrive.",
+                   fills.missing_bytes);
+  writer.add_counter("image_fill_misses_total", "Spans fetched for reads ahead of a fill.",
+                     fills.miss_count);
+  constexpr std::string_view kIndexHelp = "Start indexes, by what became of them.";
+  for (const auto& [outcome, count] : {std::pair("confirmed", fills.confirmed_index_count),
+                                       std::pair("rejected", fills.rejected_index_count),
+                                       std::pair("ignored", fills.ignored_index_count)}) {
+    writer.add_counter("image_start_indexes_total", kIndexHelp, count, {{"outcome", outcome}});
+  }
+  writer.add_counter("image_rebuilt_layers_total",
+                     "Layers verified from pooled pages and a partial download.",
+                     fills.rebuilt_layer_count);
 }
 
 void write_registry_counters(const registry::ClientCounters& counters, MetricWriter& writer) {

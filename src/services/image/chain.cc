@@ -13,14 +13,18 @@ struct ReadPlan {
   std::vector<PageSlice> slices;
   // One for each slice.
   std::vector<Lookup> lookups;
+
+  void add_lookups() {
+    lookups.reserve(slices.size());
+    for (const PageSlice& slice : slices)
+      lookups.push_back({make_content_key(slice.page.digest), slice.output, slice.offset});
+  }
 };
 
 Result<ReadPlan> plan_read(const FileTree& tree, const ImageRange& range) {
   ReadPlan plan;
   RACKPOOL_TRY(tree.plan_read(range, plan.slices));
-  plan.lookups.reserve(plan.slices.size());
-  for (const PageSlice& slice : plan.slices)
-    plan.lookups.push_back({make_content_key(slice.page.digest), slice.output, slice.offset});
+  plan.add_lookups();
   return plan;
 }
 
@@ -38,9 +42,31 @@ Result<ReadPlan> repair_and_plan_read(detail::ChainState& chain, const ImageRang
   return plan;
 }
 
+// Whether a start index names the page of `slice`, so that its digest proves no access.
+bool is_page_unverified(const detail::ChainState& chain, const PageSlice& slice) {
+  return chain.get_layers()[slice.layer_index].is_unverified;
+}
+
+// Serves the unverified pages of `plan` through the chain's fill, and removes them from `plan`.
+Status read_unverified_pages(const detail::ChainState& chain, ReadPlan& plan,
+                             TimePoint arrival_time, const std::function<bool()>& is_needed) {
+  if (chain.get_fill() == nullptr) return {};
+  ReadPlan rest;
+  for (const PageSlice& slice : plan.slices) {
+    if (is_page_unverified(chain, slice)) {
+      RACKPOOL_ASSIGN(is_read, chain.get_fill()->read_page(slice, arrival_time, is_needed));
+      if (is_read) continue;
+    }
+    rest.slices.push_back(slice);
+  }
+  plan = std::move(rest);
+  plan.add_lookups();
+  return {};
+}
+
 // Returns the names of the chain's trace, and of the latest trace in its repository.
 std::array<std::string, 2> list_trace_names(const detail::ChainState& chain) {
-  return {make_name("trace", {chain.get_chain_id().to_hex()}),
+  return {make_trace_name(chain.get_claimed_chain_id()),
           make_name("latest-trace", {chain.get_record()->reference.repository.to_string()})};
 }
 
@@ -56,6 +82,25 @@ std::vector<Digest> Chain::list_diff_ids() const {
   return diff_ids;
 }
 
+bool Chain::is_provisional() const {
+  return state_->get_claimed_chain_id() != state_->get_chain_id();
+}
+
+const Digest& Chain::get_claimed_chain_id() const { return state_->get_claimed_chain_id(); }
+
+bool Chain::is_filling() const {
+  return state_->get_fill() != nullptr &&
+         state_->get_fill()->get_verdict() == Fill::Verdict::pending;
+}
+
+Status Chain::check_not_rejected() const {
+  return state_->get_fill() == nullptr ? Status{} : state_->get_fill()->check_not_rejected();
+}
+
+void Chain::wait_for_start_pack(const std::stop_token& stop_token) const {
+  if (state_->get_fill() != nullptr) state_->get_fill()->wait_for_pack(stop_token);
+}
+
 const FileTree& Chain::get_tree() const { return state_->get_tree(); }
 
 Status Chain::read(const ImageRange& range, TimePoint arrival_time,
@@ -63,6 +108,7 @@ Status Chain::read(const ImageRange& range, TimePoint arrival_time,
   Context& context = state_->get_context();
   RACKPOOL_TRY(state_->wait_for_tables(arrival_time));
   RACKPOOL_ASSIGN(plan, repair_and_plan_read(*state_, range, arrival_time));
+  RACKPOOL_TRY(read_unverified_pages(*state_, plan, arrival_time, is_needed));
   RACKPOOL_TRY(context.pool.look_up_pages(plan.lookups, page_cache::PageAccess::read));
   for (std::size_t index = 0; index < plan.slices.size(); ++index) {
     if (is_page_hit(plan.lookups[index])) continue;
@@ -87,6 +133,11 @@ Status Chain::read(const ImageRange& range, TimePoint arrival_time,
 
 bool Chain::read_cached(const ImageRange& range) const {
   auto plan = plan_read(get_tree(), range);
+  const auto is_withheld = [&](const PageSlice& slice) {
+    return is_page_unverified(*state_, slice) && !state_->get_fill()->may_read_page(slice);
+  };
+  if (plan && state_->get_fill() != nullptr && std::ranges::any_of(plan->slices, is_withheld))
+    return false;
   const auto look_up_batches = [&](Session& session) -> Status {
     for (std::span remaining(plan->lookups); !remaining.empty();) {
       const auto batch = remaining.first(std::min(remaining.size(), page_cache::kMaxPageBatchSize));

@@ -52,6 +52,8 @@ Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
 Status Chain::prefetch(const std::stop_token& stop_token) const {
   Context& context = state_->get_context();
   const CombinedStopSource stop_source(context.stop_source.get_token(), stop_token);
+  if (is_provisional())
+    return make_error(ErrorCode::invalid_argument, "a provisional chain cannot be prefetched");
   std::vector<OpenLayer> opened_layers;
   for (const ImageLayer& layer : state_->get_layers()) {
     RACKPOOL_ASSIGN(
@@ -91,13 +93,18 @@ void Chain::set_idle(bool is_idle) const { state_->set_idle(is_idle); }
 namespace detail {
 
 ChainState::ChainState(Context& context, Puller& puller, Refetcher& refetcher, RecordPointer record,
-                       std::span<const ImageLayer> layers, std::shared_ptr<const FileTree> tree)
+                       std::span<const ImageLayer> layers, std::shared_ptr<const FileTree> tree,
+                       std::shared_ptr<Fill> fill)
     : context_(context),
       puller_(puller),
       refetcher_(refetcher),
       record_(std::move(record)),
       layers_(layers),
       chain_id_(image::get_chain_id(layers)),
+      claimed_chain_id_(record_->is_provisional()
+                            ? record_->list_claimed_layers().at(layers.size() - 1).chain_id
+                            : chain_id_),
+      fill_(std::move(fill)),
       tree_(std::move(tree)) {}
 
 Status ChainState::load_tables(const std::stop_token& stop_token) {

@@ -1,7 +1,7 @@
 // What the copies of a Chain share.
 #pragma once
 
-#include "services/image/pull/puller.h"
+#include "services/image/puller.h"
 #include "services/image/refetch/refetcher.h"
 #include "services/support/retry_timeout.h"
 
@@ -10,15 +10,19 @@ namespace rackpool::image::detail {
 // Thread-safe.
 class ChainState {
  public:
-  // `layers` is a prefix of `record->layers`.
+  // `layers` is a prefix of `record->layers`. `fill` is null unless one of them is unverified.
   ChainState(Context& context, Puller& puller, Refetcher& refetcher, RecordPointer record,
-             std::span<const ImageLayer> layers, std::shared_ptr<const FileTree> tree);
+             std::span<const ImageLayer> layers, std::shared_ptr<const FileTree> tree,
+             std::shared_ptr<Fill> fill);
 
   [[nodiscard]] const std::string& get_tenant() const { return record_->tenant; }
   [[nodiscard]] const Digest& get_chain_id() const { return chain_id_; }
   // The image through which the chain was opened.
   [[nodiscard]] const RecordPointer& get_record() const { return record_; }
   [[nodiscard]] std::span<const ImageLayer> get_layers() const { return layers_; }
+  // Returns the id of the chain that the layers claim to be.
+  [[nodiscard]] const Digest& get_claimed_chain_id() const { return claimed_chain_id_; }
+  [[nodiscard]] Fill* get_fill() const { return fill_.get(); }
   [[nodiscard]] const FileTree& get_tree() const { return *current_tree_; }
   [[nodiscard]] Status load_tables(const std::stop_token& stop_token);
   // As `load_tables`, but during an outage it waits as `repair_tables` does.
@@ -43,6 +47,8 @@ class ChainState {
   const RecordPointer record_;
   const std::span<const ImageLayer> layers_;
   const Digest chain_id_;
+  const Digest claimed_chain_id_;
+  const std::shared_ptr<Fill> fill_;
   const std::shared_ptr<const void> lease_ =
       context_.catalog.get_leases().acquire_guard({record_->tenant, chain_id_});
   // Also keeps the chain's tables on disk.

@@ -16,8 +16,14 @@ Result<std::vector<ListedImage>> ImageListPublisher::list_images(
   std::vector<ListedImage> images;
   for (const RecordPointer& record : context_.catalog.list_records()) {
     if (context_.catalog.list_owners(*record).empty()) continue;
+    const auto is_open = [&](const RecordPointer& other) {
+      return other->get_claimed_chain_id() == record->get_claimed_chain_id() &&
+             chains_.is_chain_open(record->tenant, get_chain_id(other->layers));
+    };
+    const auto provisional_records =
+        context_.catalog.find_provisional_records(record->get_claimed_chain_id());
     images.push_back({record, context_.pool.get_node_id(),
-                      chains_.is_chain_open(record->tenant, get_chain_id(record->layers))});
+                      is_open(record) || std::ranges::any_of(provisional_records, is_open)});
   }
   if (scope == ListScope::node) return images;
   // The caller can ask another node instead of waiting for a rejoin.

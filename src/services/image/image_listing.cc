@@ -38,7 +38,7 @@ class LayerMeter {
 
   // A second call for the same layer returns the same object.
   Result<LayerUsage*> measure_layer(const ImageLayer& layer) {
-    const auto [entry, is_new] = layers_.try_emplace(layer.blob.digest);
+    const auto [entry, is_new] = layers_.try_emplace(make_layer_table_name(layer));
     if (is_new) RACKPOOL_TRY(sample_layer(layer, entry->second));
     return &entry->second;
   }
@@ -47,6 +47,8 @@ class LayerMeter {
   // A listing never waits for the registry: a layer whose table is lost counts as evicted.
   Status sample_layer(const ImageLayer& layer, LayerUsage& usage) {
     usage.size_bytes = layer.size_bytes;
+    // A start index could otherwise ask whether the pool has any page.
+    if (layer.is_unverified) return {};
     RACKPOOL_ASSIGN(file, context_.tables.read_table(make_layer_table_name(layer)));
     if (!file) return {};
     const auto pages = file->read_section<PageRecord>(LayerSection::pages);
@@ -75,14 +77,17 @@ class LayerMeter {
 
   Context& context_;
   std::uint64_t sample_period_ = 1;
-  // By the digest of the blob.
-  std::map<registry::ContentDigest, LayerUsage> layers_;
+  // By the name of the table.
+  std::map<std::string, LayerUsage> layers_;
   DigestSet seen_pages_;
 };
 
 // `copies` are the same image on several nodes, or with several pins.
 Result<ImageUsage> measure_image(LayerMeter& meter, std::span<const ListedImage> copies) {
-  const ImageRecord& record = *copies.front().record;
+  // A node that has verified the image knows more than one that is about to.
+  const ImageRecord& record = *std::ranges::min(copies, {}, [](const ListedImage& copy) {
+                                 return copy.record->has_unverified_layer();
+                               }).record;
   ImageUsage usage{record.tenant, record.reference, record.manifest_digest,
                    record.sum_compressed_bytes()};
   std::set<NodeId> node_ids;
@@ -96,6 +101,7 @@ Result<ImageUsage> measure_image(LayerMeter& meter, std::span<const ListedImage>
     const std::size_t counted_node_count = measured->node_ids.size();
     measured->node_ids.insert(node_ids.begin(), node_ids.end());
     usage.size_bytes += measured->size_bytes;
+    if (layer.is_unverified) usage.unverified_bytes += measured->size_bytes;
     usage.resident_bytes += measured->resident_bytes;
     usage.shared_bytes +=
         counted_node_count == 0 ? measured->shared_bytes : measured->resident_bytes;

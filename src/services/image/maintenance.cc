@@ -40,6 +40,7 @@ void Maintenance::run_pool_step() {
 }
 
 void Maintenance::run_disk_step() {
+  fills_.maintain_fills();
   collector_.delete_unused_files();
   Status status = context_.catalog.sync_records();
   if (status) status = context_.catalog.purge_credentials();
@@ -69,7 +70,10 @@ void Maintenance::update_protector() {
   const std::pair state(change_count, std::move(idle_flags));
   const bool has_closed_chain =
       change_count - protector_state_.first != chains.size() - chain_count;
-  if (std::exchange(protector_state_, state) == state) return;
+  const std::uint64_t index_count = context_.confirmed_index_count;
+  const bool has_confirmed_index =
+      std::exchange(protector_index_count_, index_count) != index_count;
+  if (std::exchange(protector_state_, state) == state && !has_confirmed_index) return;
   protector_.set_chains(chains);
   // Until now, the protector could copy a closed chain's tables to the disk after their deletion.
   // As after a failed pull, no record uses them.

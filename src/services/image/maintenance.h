@@ -14,10 +14,11 @@ namespace rackpool::image {
 
 class Maintenance {
  public:
-  Maintenance(Context& context, Refetcher& refetcher, OpenChainTable& chains,
+  Maintenance(Context& context, Refetcher& refetcher, FillTable& fills, OpenChainTable& chains,
               ImageListPublisher& publisher, GarbageCollector& collector)
       : context_(context),
         refetcher_(refetcher),
+        fills_(fills),
         chains_(chains),
         publisher_(publisher),
         collector_(collector) {}
@@ -37,6 +38,7 @@ class Maintenance {
 
   Context& context_;
   Refetcher& refetcher_;
+  FillTable& fills_;
   OpenChainTable& chains_;
   ImageListPublisher& publisher_;
   GarbageCollector& collector_;
@@ -44,6 +46,8 @@ class Maintenance {
   // The change count of `chains_`, and whether each was idle, when the protector last received
   // them.
   std::pair<std::uint64_t, std::vector<bool>> protector_state_;
+  // Context::confirmed_index_count at that time.
+  std::uint64_t protector_index_count_ = 0;
   std::size_t steps_since_update_ = 0;
   // The number of loads and record changes at the last malloc_trim.
   std::uint64_t trimmed_change_count_ = 0;

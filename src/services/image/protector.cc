@@ -72,10 +72,16 @@ Status Protector::run_step() {
 void Protector::set_chains(std::span<const std::shared_ptr<detail::ChainState>> chains) {
   auto previous_layers = std::exchange(layers_, {});
   for (const auto& chain : chains) {
-    const RecordPointer& record = chain->get_record();
+    // After its verification, a provisional chain keeps the verified tables and proofs in the pool.
+    RecordPointer record = chain->get_record();
+    if (record->is_provisional()) {
+      const auto verified =
+          context_.catalog.find_record(record->tenant, chain->get_claimed_chain_id());
+      if (verified) record = verified;
+    }
     const std::uint64_t seed =
         hash_parts({record->tenant, record->reference.repository.to_string()});
-    for (const ImageLayer& layer : chain->get_layers()) {
+    for (const ImageLayer& layer : std::span(record->layers).first(chain->get_layers().size())) {
       const std::uint64_t blob = hash_parts({layer.blob.digest.to_hex()});
       const std::uint64_t id = mix_bits(mix_bits(seed ^ blob) ^ DigestHash()(layer.chain_id));
       const bool is_repeated = layers_.contains(id);
@@ -162,6 +168,7 @@ Status Protector::restore_metadata(const OpenedLayer& opened) {
     RACKPOOL_ASSIGN(table, context_.tables.find_table(name));
     if (table) RACKPOOL_TRY(context_.tables.publish_table(name, table));
   }
+  if (opened.layer->is_from_start_index()) return {};
   const LayerProofs proofs(
       context_.pool, *opened.record,
       context_.client.describe_endpoints(opened.record->reference.repository.registry));

@@ -6,9 +6,11 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
+#include "core/base/waiting.h"
+#include "services/image/fill/provisional_layer.h"
 #include "services/image/maintenance.h"
-#include "services/image/pull/puller.h"
 #include "services/image/pull/registry_probe.h"
+#include "services/image/puller.h"
 
 namespace rackpool::image {
 
@@ -20,18 +22,21 @@ struct detail::StoreState {
   std::atomic<std::uint64_t> pull_count{0};
   std::atomic<std::uint64_t> failed_pull_count{0};
   DurationHistogram pull_durations;
-  Puller puller{context};
+  FillTable fills{context};
+  Puller puller{context, fills};
   RegistryProbe registry_probe{context};
   Refetcher refetcher{context};
   OpenChainTable chains;
   ImageListPublisher publisher{context, chains};
   GarbageCollector collector{context};
-  Maintenance maintenance{context, refetcher, chains, publisher, collector};
+  Maintenance maintenance{context, refetcher, fills, chains, publisher, collector};
 };
 
 namespace {
 
 using detail::StoreState;
+
+constexpr Duration kVerificationPollInterval = std::chrono::milliseconds(10);
 
 // The leases name an image even if its record is unreadable.
 Status release_images(StoreState& state, std::string_view tenant,
@@ -128,8 +133,22 @@ Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id,
   const CombinedStopSource stop_source(context.stop_source.get_token(), stop_token);
   RACKPOOL_ASSIGN(tree, state_->puller.share_tree(*record, layers, stop_source.get_token(),
                                                   /*needs_tables=*/false));
+  const auto fill = std::ranges::any_of(layers, &ImageLayer::is_unverified)
+                        ? state_->fills.obtain_fill(record)
+                        : nullptr;
   return Chain(state_->chains.add_chain(std::make_shared<detail::ChainState>(
-      context, state_->puller, state_->refetcher, record, layers, tree)));
+      context, state_->puller, state_->refetcher, record, layers, tree, fill)));
+}
+
+Status Store::wait_until_verified(std::string_view tenant, const Digest& chain_id,
+                                  const std::stop_token& stop_token) {
+  RACKPOOL_ASSIGN(chain, open_chain(tenant, chain_id, stop_token));
+  while (chain.is_filling()) {
+    RACKPOOL_TRY(check_not_stopped(stop_token));
+    sleep_unless_stopped(kVerificationPollInterval, stop_token);
+  }
+  if (Fill* const fill = chain.state_->get_fill()) RACKPOOL_TRY(fill->resolve_records());
+  return chain.check_not_rejected();
 }
 
 Result<std::vector<ImageUsage>> Store::list_images(std::optional<std::string_view> tenant,
@@ -168,7 +187,8 @@ std::vector<ImageVersion> Store::find_images(std::string_view tenant,
   }
   for (const RecordPointer& record : catalog.find_records(tenant, reference)) {
     for (const Owner owner : catalog.list_owners(*record))
-      versions.push_back({reference, record->manifest_digest, get_chain_id(record->layers), owner});
+      versions.push_back(
+          {reference, record->manifest_digest, record->get_claimed_chain_id(), owner});
   }
   return versions;
 }
@@ -192,6 +212,21 @@ std::vector<RecordPointer> Store::find_leased_images(const Digest& chain_id, Own
   std::erase_if(records,
                 [&](const RecordPointer& record) { return !record->find_chain(chain_id); });
   return select_leased_records(catalog, std::move(records), owner);
+}
+
+std::vector<RecordPointer> Store::find_unverified_images(const Digest& chain_id,
+                                                         Owner owner) const {
+  const Catalog& catalog = state_->context.catalog;
+  std::vector<RecordPointer> records = catalog.find_provisional_records(chain_id);
+  // A chain below the lowest provisional layer is verified.
+  std::erase_if(records,
+                [&](const RecordPointer& record) { return !!record->find_chain(chain_id); });
+  return select_leased_records(catalog, std::move(records), owner);
+}
+
+std::optional<Digest> Store::find_confirmed_tree(std::string_view tenant,
+                                                 const Digest& chain_id) const {
+  return image::find_confirmed_tree(state_->context, tenant, chain_id);
 }
 
 Status Store::remove_image(std::string_view tenant, const registry::Reference& reference) {
@@ -224,6 +259,7 @@ const StoreOptions& Store::get_options() const { return state_->context.options;
 
 StoreCounters Store::get_counters() const {
   const Context& context = state_->context;
+  const FillTable::Totals fills = state_->fills.sum_fills();
   return {.pull_count = state_->pull_count,
           .failed_pull_count = state_->failed_pull_count,
           .layer_hit_count = context.layer_hit_count,
@@ -233,7 +269,14 @@ StoreCounters Store::get_counters() const {
           .damaged_table_count = context.tables.get_damaged_table_count(),
           .pull_durations = state_->pull_durations.get_counts(),
           .protected_bytes = state_->maintenance.get_protected_bytes(),
-          .refetch_table_bytes = state_->refetcher.get_table_bytes()};
+          .refetch_table_bytes = state_->refetcher.get_table_bytes(),
+          .fills = {.confirmed_index_count = context.confirmed_index_count,
+                    .rejected_index_count = context.rejected_index_count,
+                    .ignored_index_count = context.ignored_index_count,
+                    .miss_count = context.index_miss_count,
+                    .rebuilt_layer_count = context.rebuilt_layer_count,
+                    .running_count = fills.running_count,
+                    .missing_bytes = fills.missing_bytes}};
 }
 
 }  // namespace rackpool::image

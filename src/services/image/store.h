@@ -28,6 +28,16 @@ class Chain {
   [[nodiscard]] const Digest& get_chain_id() const;
   // Bottom layer first.
   [[nodiscard]] std::vector<Digest> list_diff_ids() const;
+  // Whether a start index has described a layer (fill/provisional_layer.h). The chain id and that
+  // layer's diffID are then provisional ids, also after the verification.
+  [[nodiscard]] bool is_provisional() const;
+  [[nodiscard]] const Digest& get_claimed_chain_id() const;
+  // Whether the verification of a provisional chain has not ended yet.
+  [[nodiscard]] bool is_filling() const;
+  // Fails with `corrupt` if the verification has rejected the index. Reads of its layers fail too.
+  [[nodiscard]] Status check_not_rejected() const;
+  // Returns once the start pack has arrived or has stalled, or after a request on `stop_token`.
+  void wait_for_start_pack(const std::stop_token& stop_token) const;
   // With StoreOptions::is_layer_mapped, its layers may lack their tables until `load_tables`.
   [[nodiscard]] const FileTree& get_tree() const;
   // Opens the tables as a pull does. `read` calls it too. Earlier results of `get_tree` stay valid.
@@ -76,7 +86,8 @@ class Store {
   // Resolves the reference at the registry, and loads the layers that the pool lacks or that the
   // tenant must prove access to. Also replaces the tenant's credentials for the repository, in open
   // chains too. Earlier versions of the reference that have no other owner are deleted once they
-  // are unused. Identical concurrent pulls share their work.
+  // are unused. Identical concurrent pulls share their work. A pull for a container returns before
+  // the layers are loaded if a trusted start index describes them; see Image::tree_chain_id.
   [[nodiscard]] Result<Image> pull(const PullRequest& request);
   // As RegistryProbe::check_registries. It is meant to be polled.
   [[nodiscard]] Status check_registries();
@@ -112,6 +123,18 @@ class Store {
   [[nodiscard]] std::vector<RecordPointer> list_leased_images(Owner owner) const;
   [[nodiscard]] std::vector<RecordPointer> find_leased_images(const Digest& chain_id,
                                                               Owner owner) const;
+
+  // As `find_leased_images`, for the unverified images that claim the chain `chain_id`. A verified
+  // record replaces each, so a caller that needs both kinds calls this function first.
+  [[nodiscard]] std::vector<RecordPointer> find_unverified_images(const Digest& chain_id,
+                                                                  Owner owner) const;
+  // Returns the id of a mounted provisional chain of the tenant that equals the chain `chain_id`.
+  [[nodiscard]] std::optional<Digest> find_confirmed_tree(std::string_view tenant,
+                                                          const Digest& chain_id) const;
+  // Waits until the tenant's chain has no unverified layer. Fails with `corrupt` if its index is
+  // rejected, and with `not_found` if the chain has no record.
+  [[nodiscard]] Status wait_until_verified(std::string_view tenant, const Digest& chain_id,
+                                           const std::stop_token& stop_token);
 
   // Removes the image from this node's list, except for Owner::snapshotter. Chains that are open
   // keep working; once the last is closed, the tables and credentials are deleted. Pages stay in

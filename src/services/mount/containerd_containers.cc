@@ -225,6 +225,12 @@ std::size_t mark_overlays_of_other_trees(const fs::path& snapshots_directory,
   return marked_count;
 }
 
+void mark_overlays_of_tree(const fs::path& snapshots_directory, std::uint64_t tree_number) {
+  for (const MountEntry& overlay : list_pool_overlays(snapshots_directory)) {
+    if (get_tree_number(overlay) == tree_number) ::chmod(get_mark_path(overlay).c_str(), S_ISVTX);
+  }
+}
+
 std::optional<std::size_t> kill_marked_containers(const fs::path& snapshots_directory) {
   std::vector<MountEntry> overlays = list_pool_overlays(snapshots_directory);
   std::erase_if(overlays, std::not_fn(has_lost_mark));

@@ -30,6 +30,10 @@ void mark_lost_overlays(const std::filesystem::path& snapshots_directory);
 // Marks only the overlays of trees other than `tree_numbers`, and returns their number.
 std::size_t mark_overlays_of_other_trees(const std::filesystem::path& snapshots_directory,
                                          const std::set<std::uint64_t>& tree_numbers);
+// Marks only the overlays of that tree.
+void mark_overlays_of_tree(const std::filesystem::path& snapshots_directory,
+                           std::uint64_t tree_number);
+
 // Kills the containers on marked overlays. Returns their number, or nullopt if no overlay is
 // marked.
 std::optional<std::size_t> kill_marked_containers(const std::filesystem::path& snapshots_directory);

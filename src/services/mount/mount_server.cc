@@ -25,7 +25,8 @@ constexpr auto kUnmountTimeout = std::chrono::seconds(2);
 std::map<std::uint32_t, OpenDevice> provide_dax_devices(DaxLayers* dax_layers,
                                                         const ServedLayers& served_layers,
                                                         const image::Chain& chain) {
-  if (dax_layers == nullptr) return {};
+  // A pin would map a page by the digest that a start index names, without its receipt.
+  if (dax_layers == nullptr || chain.is_provisional()) return {};
   std::vector<std::uint32_t> indexes = chain.get_tree().list_mounted_layers();
   std::erase_if(indexes, [&](std::uint32_t index) {
     return served_layers.find_number(chain.get_tree().layers[index].get_identity()) != 0;
@@ -119,6 +120,7 @@ Result<TreeMounts> MountServer::attach(const TreeKey& key, Owner owner,
     RACKPOOL_TRY(state.open_tree(key, {}, lock, stop_token));
   RACKPOOL_TRY(state.start_serving());
   TreeEntry& entry = *find_served_tree(state.trees, key);
+  RACKPOOL_TRY(entry.tree->chain.check_not_rejected());
   RACKPOOL_TRY(daemon::create_private_directory(entry.layout.get_state_directory()));
   // The lock keeps `entry` from being erased.
   RACKPOOL_ASSIGN(tree_lock, lock_tree(entry.layout));

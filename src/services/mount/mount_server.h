@@ -38,6 +38,9 @@ struct MountOptions {
   // Called by `open` with the numbers of the trees that have a record. Any container of another
   // tree has lost its files.
   std::function<void(const std::set<std::uint64_t>&)> on_loaded_trees = [](const auto&) {};
+  // Called about once a second for each tree whose start index has been rejected, with its number,
+  // until the tree is unmounted. It must kill the tree's containers.
+  std::function<void(std::uint64_t)> on_rejected_tree = [](std::uint64_t) {};
   // If not null, it provides the layers that it can, and must outlive the server.
   DaxLayers* dax_layers = nullptr;
   // If this absolute path names a DAX device, the keeper runs a PoolLossMonitor for it.

@@ -27,6 +27,15 @@ bool has_overlay_or_volume(const TreeEntry& entry) {
          (is_mount_root(entry.layout.get_root()) && has_bind_mount_of_root(entry.layout));
 }
 
+// No further container starts from a provisional tree once its image is gone or its index is wrong.
+bool is_obsolete(const image::LeaseTable& leases, const TreeEntry& entry) {
+  if (entry.state == TreeState::restoring || !entry.tree->chain.is_provisional()) return false;
+  const image::Chain& chain = entry.tree->chain;
+  return !chain.check_not_rejected() ||
+         !(leases.has_lease(chain.get_tenant(), chain.get_claimed_chain_id(), Owner::tag) ||
+           leases.has_lease(chain.get_tenant(), chain.get_claimed_chain_id(), Owner::snapshotter));
+}
+
 }  // namespace
 
 void MountServer::State::set_idle_timeout(const TreeKey& key, Duration duration) {
@@ -44,6 +53,7 @@ std::optional<FileDescriptor> MountServer::State::erase_tree_if_unused(TreeEntry
     if (entry.state != TreeState::restoring) set_idle_timeout(key, options.idle_timeout);
     return std::nullopt;
   }
+  if (is_obsolete(leases, entry)) set_idle_timeout(key, {});
   for (const Owner holder : {Owner::container, Owner::snapshot, Owner::mount_command}) {
     if (leases.has_lease(key.tenant, key.chain_id, holder)) return std::nullopt;
   }
@@ -90,6 +100,9 @@ void MountServer::State::maintain_trees() {
     entry.tree->chain.set_idle(!entry.has_container &&
                                clock.get_time() > entry.start_time + kMaintenanceInterval &&
                                !(overlaid_trees && overlaid_trees->contains(id.number)));
+    if (entry.tree->chain.check_not_rejected()) continue;
+    lock.unlock();
+    options.on_rejected_tree(id.number);
   }
 }
 

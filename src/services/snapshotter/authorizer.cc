@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/base/waiting.h"
+
 #include "core/base/errors.h"
 #include "services/image/catalog/image_record.h"
 
@@ -12,20 +14,38 @@ namespace {
 
 // Any tenant can add names to an image that it has, and each may be that of a slow registry.
 constexpr std::size_t kMaxNameCount = 8;
+constexpr Duration kVerificationPollInterval = std::chrono::milliseconds(10);
 
 registry::Digest get_top_chain_id(const LowerLayers& layers) {
   return layers.chain_id.value_or(image::get_chain_id({}));
 }
 
+// Returns zero if no layer is pooled.
+registry::Digest get_pool_chain_id(const LowerLayers& layers) {
+  return layers.pool_record ? decode_digest(layers.pool_record->chain_id()) : registry::Digest();
+}
+
+// Returns the provisional tree of `record`, an unverified image, if rule 6 lets the snapshot use
+// it.
+std::optional<mount::TreeKey> find_provisional_tree(
+    const image::ImageRecord& record, const LowerLayers& layers,
+    const std::optional<mount::TreeKey>& mounted_tree) {
+  const mount::TreeKey tree{record.tenant, image::get_chain_id(record.layers)};
+  if (!layers.local_paths.empty() || record.get_claimed_chain_id() != get_pool_chain_id(layers) ||
+      mounted_tree.value_or(tree) != tree) {
+    return std::nullopt;
+  }
+  return tree;
+}
+
 }  // namespace
 
-RpcResult<Authorizer::Tenants> Authorizer::authorize_creation(const grpc::ServerContext& context,
-                                                              const std::string& key,
-                                                              const LowerLayers& layers) {
-  const Caller caller{&context, /*holds_snapshot_lock=*/true};
+RpcResult<Authorizer::Trees> Authorizer::authorize_creation(const grpc::ServerContext& context,
+                                                            const std::string& key,
+                                                            const LowerLayers& layers) {
+  const Request request{{&context, /*holds_snapshot_lock=*/true}, layers};
   if (options_.tenant_from_namespace) {
-    if (const auto volume = parse_volume_key(key))
-      return authorize_volume(caller, *volume, layers, "");
+    if (const auto volume = parse_volume_key(key)) return authorize_volume(request, *volume);
     // CRI copies the checkpoint's files into a container whose own image is the base image.
     if (is_checkpoint_key(key)) {
       ++counters_.refused_mount_count;
@@ -34,93 +54,176 @@ RpcResult<Authorizer::Tenants> Authorizer::authorize_creation(const grpc::Server
                             "not tell which namespace reads it");
     }
   }
-  return list_holders(caller, layers, "");
+  return list_holders(request, "");
 }
 
-RpcResult<Authorizer::Tenants> Authorizer::authorize_mount(const grpc::ServerContext& context,
-                                                           const Snapshot& snapshot) {
-  const Caller caller{&context};
-  const auto& [record, layers] = snapshot;
-  const std::string& key = record.info().name();
-  const std::string& mounted_tenant = record.mounted_tree().tenant();
+RpcResult<Authorizer::Trees> Authorizer::authorize_mount(const grpc::ServerContext& context,
+                                                         const Snapshot& snapshot) {
+  const Request request{{&context}, snapshot.lower_layers, get_mounted_tree(snapshot.record)};
+  RACKPOOL_ASSIGN(trees, select_trees(request, snapshot.record.info().name()));
+  const std::optional<mount::TreeKey>& mounted_tree = request.mounted_tree;
+  if (mounted_tree && mounted_tree->chain_id != get_pool_chain_id(request.layers) &&
+      (trees.empty() || trees.front() != *mounted_tree)) {
+    const ImagePuller::RunningPull wait(puller_, "", request.caller);
+    RACKPOOL_TRY(to_rpc_result(store_.wait_until_verified(
+        mounted_tree->tenant, mounted_tree->chain_id, wait.get_stop_token())));
+  }
+  return std::move(trees);
+}
+
+RpcResult<Authorizer::Trees> Authorizer::select_trees(const Request& request,
+                                                      const std::string& key) {
+  const grpc::ServerContext& context = *request.caller.context;
   const std::optional<std::string> client_key = parse_cri_key(key);
   if (options_.tenant_from_namespace && client_key && !is_unpack_key(key)) {
-    if (const auto volume = parse_volume_key(key))
-      return authorize_volume(caller, *volume, layers, mounted_tenant);
+    if (const auto volume = parse_volume_key(key)) return authorize_volume(request, *volume);
     RACKPOOL_ASSIGN(container, containerd_.find_container(context, *client_key));
-    if (container) return authorize_container(caller, *container, layers, mounted_tenant);
+    if (container) return authorize_container(request, *container);
     RACKPOOL_TRY(containerd_.check_is_snapshot_client(context, *client_key));
   }
-  return list_holders(caller, layers, mounted_tenant);
+  return list_holders(request, request.get_mounted_tenant(), is_cri_container_key(key));
 }
 
-RpcResult<Authorizer::Tenants> Authorizer::authorize_container(const Caller& caller,
-                                                               const Container& container,
-                                                               const LowerLayers& layers,
-                                                               const std::string& mounted_tenant) {
+RpcResult<Authorizer::Trees> Authorizer::authorize_container(const Request& request,
+                                                             const Container& container) {
+  const Caller& caller = request.caller;
   if (container.kind != Container::Kind::pod_container) {
     // containerd reports no pull that finds all its snapshots. Every pod needs the sandbox image,
     // which must not depend on the credentials of a namespace that has pulled the same layers.
-    if (container.kind == Container::Kind::sandbox && layers.pool_record) {
+    if (container.kind == Container::Kind::sandbox && request.layers.pool_record) {
       const Tenant tenant = puller_.get_tenant();
-      RACKPOOL_ASSIGN(
-          is_held, has_authorization(caller, tenant, decode_digest(layers.pool_record->chain_id()),
-                                     std::nullopt, mounted_tenant));
+      RACKPOOL_ASSIGN(is_held, has_authorization(caller, tenant, get_pool_chain_id(request.layers),
+                                                 std::nullopt, request.get_mounted_tenant()));
       if (!is_held) std::ignore = pull_without_secret(caller, tenant, container.image);
     }
-    return list_holders(caller, layers, options_.tenant);
+    return list_holders(request, options_.tenant);
   }
+
   const Tenant tenant = puller_.get_tenant(container.pod_namespace);
-  const registry::Digest chain_id = get_top_chain_id(layers);
-  RACKPOOL_ASSIGN(image_id, to_rpc_result(registry::ContentDigest::parse(container.image)));
-  RACKPOOL_ASSIGN(is_authorized,
-                  has_authorization(caller, tenant, chain_id, image_id, mounted_tenant));
-  if (is_authorized) return Tenants{tenant.name};
+  auto trees = find_authorized_trees(request, tenant, &container);
+  if (!trees || !trees->empty()) return trees;
   RACKPOOL_ASSIGN(pull,
                   pull_without_secret(caller, tenant, container.image, container.specified_image));
   // While a tag moves, containerd can give a container the layers of another image.
-  if (pull && pull->image->chain_id == chain_id) return Tenants{tenant.name};
-  return refuse_mount(tenant, container.image);
+  if (pull) trees = find_authorized_trees(request, tenant, &container);
+  return !trees || !trees->empty() ? trees : refuse_mount(tenant, container.image);
 }
 
-RpcResult<Authorizer::Tenants> Authorizer::authorize_volume(const Caller& caller,
-                                                            const ImageVolume& volume,
-                                                            const LowerLayers& layers,
-                                                            const std::string& mounted_tenant) {
+RpcResult<Authorizer::Trees> Authorizer::authorize_volume(const Request& request,
+                                                          const ImageVolume& volume) {
+  const Caller& caller = request.caller;
   RACKPOOL_ASSIGN(sandbox, containerd_.find_container(*caller.context, volume.pod_id));
   if (!sandbox) {
     return make_rpc_error(grpc::UNAVAILABLE,
                           "the pod of an image volume has no sandbox container " + volume.pod_id);
   }
   const Tenant tenant = puller_.get_tenant(sandbox->pod_namespace);
-  const registry::Digest chain_id = get_top_chain_id(layers);
-  RACKPOOL_ASSIGN(is_authorized,
-                  has_authorization(caller, tenant, chain_id, std::nullopt, mounted_tenant));
-  if (is_authorized) return Tenants{tenant.name};
+  auto trees = find_authorized_trees(request, tenant, nullptr);
+  if (!trees || !trees->empty()) return trees;
   RACKPOOL_ASSIGN(manifest, containerd_.find_manifest(*caller.context, volume.target_digest));
   if (manifest) {
     RACKPOOL_ASSIGN(pull, pull_without_secret(caller, tenant, manifest->image_id.to_string()));
-    if (pull && pull->image->chain_id == chain_id) return Tenants{tenant.name};
+    if (pull) trees = find_authorized_trees(request, tenant, nullptr);
   }
-  return refuse_mount(tenant, volume.target_digest.to_string());
+  return !trees || !trees->empty() ? trees : refuse_mount(tenant, volume.target_digest.to_string());
 }
 
-Authorizer::Tenants Authorizer::list_holders(const Caller& caller, const LowerLayers& layers,
-                                             const std::string& preferred_tenant) {
-  if (!layers.pool_record) return {};
-  const registry::Digest chain_id = decode_digest(layers.pool_record->chain_id());
-  Tenants tenants;
-  for (const auto& record : store_.find_leased_images(chain_id, image::Owner::snapshotter)) {
-    if (std::ranges::count(tenants, record->tenant) == 0) tenants.push_back(record->tenant);
+RpcResult<Authorizer::Trees> Authorizer::find_authorized_trees(const Request& request,
+                                                               const Tenant& tenant,
+                                                               const Container* container) {
+  const registry::Digest chain_id = get_top_chain_id(request.layers);
+  std::optional<registry::ContentDigest> image_id;
+  std::optional<registry::Repository> repository;
+  if (container != nullptr) {
+    RACKPOOL_ASSIGN(id, to_rpc_result(registry::ContentDigest::parse(container->image)));
+    image_id = id;
+    // The kubelet names the image as the pod does, and other clients may repeat its id.
+    const auto specified = registry::Reference::parse(container->specified_image);
+    if (specified && !registry::ContentDigest::parse(container->specified_image))
+      repository = specified->repository;
   }
-  std::ranges::stable_partition(tenants,
-                                [&](const auto& name) { return name == preferred_tenant; });
-  const auto reference = parse_image_labels(layers.pool_record->info().labels());
-  if (tenants.empty() && reference &&
-      puller_.pull_image(puller_.get_tenant(), *reference, {}, caller)->has_chain(chain_id)) {
-    tenants.push_back(options_.tenant);
+  const auto is_other_image = [&](const image::RecordPointer& record) {
+    return record->tenant != tenant.name || (image_id && record->config_digest != image_id) ||
+           (tenant.name != request.get_mounted_tenant() && puller_.is_image_removed(*record));
+  };
+  for (std::optional<ImagePuller::RunningPull> wait;;) {
+    auto records = store_.find_unverified_images(chain_id, image::Owner::snapshotter);
+    std::erase_if(records, is_other_image);
+    RACKPOOL_ASSIGN(is_authorized, has_authorization(request.caller, tenant, chain_id, image_id,
+                                                     request.get_mounted_tenant()));
+    Trees trees;
+    for (const image::RecordPointer& record : records) {
+      const auto tree = find_provisional_tree(*record, request.layers, request.mounted_tree);
+      // Another repository may have another signer.
+      if (tree && !is_authorized && container != nullptr &&
+          repository.value_or(record->reference.repository) == record->reference.repository) {
+        trees.push_back(*tree);
+      }
+    }
+    // A verified tree replaces a provisional one that is not mounted yet.
+    if (is_authorized || !trees.empty()) add_verified_trees(tenant.name, request.layers, trees);
+    if (!trees.empty() || records.empty()) return trees;
+    RACKPOOL_TRY(wait_for_verification(request.caller, wait));
   }
-  return tenants;
+}
+
+RpcResult<Authorizer::Trees> Authorizer::list_holders(const Request& request,
+                                                      const std::string& preferred_tenant,
+                                                      bool is_for_container) {
+  const LowerLayers& layers = request.layers;
+  if (!layers.pool_record) return Trees();
+  const registry::Digest chain_id = get_pool_chain_id(layers);
+  auto reference = parse_image_labels(layers.pool_record->info().labels());
+  // It keeps its authorisation.
+  std::shared_ptr<const Pull> pull;
+  for (std::optional<ImagePuller::RunningPull> wait;;) {
+    const auto unverified_records =
+        store_.find_unverified_images(chain_id, image::Owner::snapshotter);
+    std::vector<std::string> tenants;
+    for (const auto& record : store_.find_leased_images(chain_id, image::Owner::snapshotter)) {
+      if (std::ranges::count(tenants, record->tenant) == 0) tenants.push_back(record->tenant);
+    }
+    std::ranges::stable_partition(tenants,
+                                  [&](const auto& name) { return name == preferred_tenant; });
+    Trees trees;
+    for (const std::string& tenant : tenants) add_verified_trees(tenant, layers, trees);
+    if (!trees.empty()) return trees;
+    if (unverified_records.empty()) {
+      if (!reference || pull) return trees;
+      pull = puller_.pull_image(puller_.get_tenant(), *reference, {}, request.caller);
+      continue;
+    }
+    // Among several claims, a wrong choice would make the container wait for another's registry.
+    std::set<std::optional<mount::TreeKey>> claims;
+    for (const image::RecordPointer& record : unverified_records)
+      claims.insert(find_provisional_tree(*record, layers, request.mounted_tree));
+    if (request.mounted_tree) claims.erase(std::nullopt);
+    if (const auto& tree = claims.empty() ? std::nullopt : *claims.begin();
+        is_for_container && claims.size() == 1 && tree) {
+      trees.push_back(*tree);
+      add_verified_trees(tree->tenant, layers, trees);
+      return trees;
+    }
+    RACKPOOL_TRY(wait_for_verification(request.caller, wait));
+  }
+}
+
+void Authorizer::add_verified_trees(const std::string& tenant, const LowerLayers& layers,
+                                    Trees& trees) const {
+  const registry::Digest chain_id = get_pool_chain_id(layers);
+  if (const auto confirmed_id = store_.find_confirmed_tree(tenant, chain_id))
+    trees.push_back({tenant, *confirmed_id});
+  trees.push_back({tenant, chain_id});
+}
+
+RpcResult<void> Authorizer::wait_for_verification(const Caller& caller,
+                                                  std::optional<ImagePuller::RunningPull>& wait) {
+  if (!wait) wait.emplace(puller_, "", caller);
+  sleep_unless_stopped(kVerificationPollInterval, wait->get_stop_token());
+  if (!wait->get_stop_token().stop_requested()) return {};
+  return make_rpc_error(
+      grpc::UNAVAILABLE,
+      "the image has started from its index and is not verified yet; retry later");
 }
 
 RpcResult<bool> Authorizer::has_authorization(

@@ -10,6 +10,10 @@
 //    volume is checked at its creation, when its pod exists already.
 // 4. A failed lookup refuses the mount.
 // 5. The operator chooses the sandbox image and the images of other clients, so they need none.
+// 6. An image that is not verified yet only claims its layers (image/fill/provisional_layer.h). It
+//    authorises only its tenant's containers, on its own provisional tree. Everything else waits
+//    for the verification. Because of the reads of rule 3, a snapshot also changes its tree only
+//    once both trees are verified.
 #pragma once
 
 #include "services/snapshotter/counters.h"
@@ -21,10 +25,10 @@ namespace rackpool::snapshotter {
 // Thread-safe.
 class Authorizer {
  public:
-  // The tenants whose trees may provide a snapshot's pooled layers, in the order to try them.
-  using Tenants = std::vector<std::string>;
+  // The trees that may provide a snapshot's pooled layers, in the order to try them.
+  using Trees = std::vector<mount::TreeKey>;
 
-  Authorizer(const image::Store& store, ImagePuller& puller, ContainerdClient& containerd,
+  Authorizer(image::Store& store, ImagePuller& puller, ContainerdClient& containerd,
              const Options& options, Counters& counters)
       : store_(store),
         puller_(puller),
@@ -33,26 +37,42 @@ class Authorizer {
         counters_(counters) {}
 
   // For Prepare or View of the snapshot `key` above `layers`.
-  [[nodiscard]] RpcResult<Tenants> authorize_creation(const grpc::ServerContext& context,
-                                                      const std::string& key,
-                                                      const LowerLayers& layers);
+  [[nodiscard]] RpcResult<Trees> authorize_creation(const grpc::ServerContext& context,
+                                                    const std::string& key,
+                                                    const LowerLayers& layers);
   // For Mounts.
-  [[nodiscard]] RpcResult<Tenants> authorize_mount(const grpc::ServerContext& context,
-                                                   const Snapshot& snapshot);
+  [[nodiscard]] RpcResult<Trees> authorize_mount(const grpc::ServerContext& context,
+                                                 const Snapshot& snapshot);
 
  private:
-  // `mounted_tenant` is that of the snapshot's `mounted_tree`, or empty. It keeps its access to
-  // that snapshot after the image's removal.
-  RpcResult<Tenants> authorize_container(const Caller& caller, const Container& container,
-                                         const LowerLayers& layers,
-                                         const std::string& mounted_tenant);
-  RpcResult<Tenants> authorize_volume(const Caller& caller, const ImageVolume& volume,
-                                      const LowerLayers& layers, const std::string& mounted_tenant);
-  // Returns the tenants that hold the pooled layers: `preferred_tenant`, and then the others,
-  // latest pull first. If there is none, it pulls the image that the pool snapshot's labels name.
-  Tenants list_holders(const Caller& caller, const LowerLayers& layers,
-                       const std::string& preferred_tenant);
+  // What a call asks for.
+  struct Request {
+    Caller caller;
+    const LowerLayers& layers;
+    // Of the snapshot. Its tenant keeps its access to that snapshot after the image's removal.
+    std::optional<mount::TreeKey> mounted_tree;
 
+    [[nodiscard]] std::string get_mounted_tenant() const {
+      return mounted_tree ? mounted_tree->tenant : "";
+    }
+  };
+
+  RpcResult<Trees> select_trees(const Request& request, const std::string& key);
+  RpcResult<Trees> authorize_container(const Request& request, const Container& container);
+  RpcResult<Trees> authorize_volume(const Request& request, const ImageVolume& volume);
+  // Returns no tree if `tenant` has no authorisation. `container` is null for an image volume.
+  RpcResult<Trees> find_authorized_trees(const Request& request, const Tenant& tenant,
+                                         const Container* container);
+  // Returns the trees of the tenants that hold the pooled layers: `preferred_tenant`, and then the
+  // others, latest pull first. If there is none, it pulls the image that the pool snapshot's labels
+  // name. With `is_for_container`, a container's authorisation will follow.
+  RpcResult<Trees> list_holders(const Request& request, const std::string& preferred_tenant,
+                                bool is_for_container = false);
+  // Appends the trees of a tenant that holds the pooled layers.
+  void add_verified_trees(const std::string& tenant, const LowerLayers& layers, Trees& trees) const;
+  // Sleeps before the next look at a verification. Fails if the caller must stop waiting.
+  RpcResult<void> wait_for_verification(const Caller& caller,
+                                        std::optional<ImagePuller::RunningPull>& wait);
   // Whether `tenant` has an authorisation with the chain `chain_id`. With `image_id`, that must be
   // its top chain, and `image_id` its configuration.
   RpcResult<bool> has_authorization(const Caller& caller, const Tenant& tenant,
@@ -67,7 +87,7 @@ class Authorizer {
   // Logs and counts the error. It names no repository, because the pod's events show it.
   tl::unexpected<grpc::Status> refuse_mount(const Tenant& tenant, const std::string& image);
 
-  const image::Store& store_;
+  image::Store& store_;
   ImagePuller& puller_;
   ContainerdClient& containerd_;
   const Options& options_;

@@ -18,7 +18,7 @@ std::vector<image::RecordPointer> select_unused_records(
   // Returns whether `record` is the first source of any chain.
   const auto provide_chains = [&](const image::ImageRecord& record) {
     std::size_t provided_count = 0;
-    for (const image::ImageLayer& layer : record.layers) {
+    for (const image::ImageLayer& layer : record.list_claimed_layers()) {
       provided_count += usage.pool_chain_ids.erase(layer.chain_id) +
                         usage.mounted_trees.erase({record.tenant, layer.chain_id});
     }
@@ -72,7 +72,8 @@ void ImageCollector::release_unused_images(const std::stop_token& stop_token) {
     if (puller_.is_image_removed(record)) return false;
     if (digests) return digests->contains(record.config_digest.value_or(record.manifest_digest));
     // Without an answer, only an image that has no snapshot is certainly absent.
-    return record.layers.empty() || usage.layer_chain_ids.contains(record.layers[0].chain_id);
+    return record.layers.empty() ||
+           usage.layer_chain_ids.contains(record.list_claimed_layers()[0].chain_id);
   };
   const auto unused_records = select_unused_records(records, usage, is_in_use);
   // A release ends the authorisations of all the tenant's references with that manifest.

@@ -187,13 +187,13 @@ std::shared_ptr<const Pull> ImagePuller::find_pull(
 Result<bool> ImagePuller::has_inode_collision(const Pull& pull) const {
   if (const auto has_collision = mount::has_colliding_hard_links(*pull.image->tree))
     return *has_collision;
-  RACKPOOL_ASSIGN(chain, backend_.store->open_chain(pull.tenant.name, pull.image->chain_id));
+  RACKPOOL_ASSIGN(chain, backend_.store->open_chain(pull.tenant.name, pull.image->tree_chain_id));
   RACKPOOL_TRY(chain.load_tables());
   return mount::has_colliding_hard_links(chain.get_tree()).value_or(true);
 }
 
 void ImagePuller::prepare_start(const Pull& pull) const {
-  const mount::TreeKey key{pull.tenant.name, pull.image->chain_id};
+  const mount::TreeKey key{pull.tenant.name, pull.image->tree_chain_id};
   if (pull.capacity_status && backend_.mount_server->attach(key, image::Owner::tag))
     backend_.mount_server->prepare_start(key);
 }

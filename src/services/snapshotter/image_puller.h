@@ -38,7 +38,8 @@ struct Pull {
   // Fails if the image is verified but the pool cannot hold it.
   Status capacity_status;
 
-  // Whether the pull succeeded and verified the chain `chain_id`.
+  // Whether the pull succeeded and its image has the chain `chain_id`. After a start index, that is
+  // only the image's claim.
   [[nodiscard]] bool has_chain(const registry::Digest& chain_id) const;
 };
 

@@ -59,12 +59,10 @@ api::MountList build_mounts(api::Kind kind, const fs::path& files_path, const fs
 }  // namespace
 
 RpcResult<mount::TreeKey> SnapshotMounter::select_tree(const Record& record,
-                                                       const registry::Digest& chain_id,
-                                                       std::span<const std::string> tenants,
+                                                       std::span<const mount::TreeKey> trees,
                                                        const std::stop_token& stop_token) {
   std::optional<Error> first_error;
-  for (const std::string& tenant : tenants) {
-    mount::TreeKey tree{tenant, chain_id};
+  for (const mount::TreeKey& tree : trees) {
     if (tree == get_mounted_tree(record)) return tree;
     // This attach expires by itself, so it needs no record, and shows whether the tenant's shares
     // of mounts and tables have space.
@@ -77,8 +75,8 @@ RpcResult<mount::TreeKey> SnapshotMounter::select_tree(const Record& record,
   }
   if (first_error) return make_rpc_error(grpc::INTERNAL, first_error->describe());
   return make_rpc_error(grpc::INTERNAL,
-                        concatenate("the node has lost the record of the image with chain id ",
-                                    chain_id.to_string(), "; pull the image again"));
+                        "the node has lost the record of the image under snapshot " +
+                            record.info().name() + "; pull the image again");
 }
 
 RpcResult<std::vector<fs::path>> SnapshotMounter::mount_tree(const Record& record,
@@ -101,7 +99,7 @@ RpcResult<std::vector<fs::path>> SnapshotMounter::mount_tree(const Record& recor
 }
 
 RpcResult<api::MountList> SnapshotMounter::mount_snapshot(const Snapshot& snapshot,
-                                                          std::span<const std::string> tenants,
+                                                          std::span<const mount::TreeKey> trees,
                                                           const std::stop_token& stop_token) {
   const auto& [record, lower_layers] = snapshot;
   const DataDirectory& directory = snapshots_.get_directory();
@@ -111,10 +109,9 @@ RpcResult<api::MountList> SnapshotMounter::mount_snapshot(const Snapshot& snapsh
   RACKPOOL_ASSIGN(maps, parse_id_maps(record.info().labels()));
   const bool needs_mapping = maps && (lower_paths.empty() || is_owned_by_root(lower_paths.front()));
   const bool has_pool_layers = lower_layers.pool_record.has_value();
-  std::string tenant = tenants.empty() ? "" : tenants.front();
+  std::string tenant = trees.empty() ? "" : trees.front().tenant;
   if (lower_layers.pool_record) {
-    RACKPOOL_ASSIGN(tree, select_tree(record, decode_digest(lower_layers.pool_record->chain_id()),
-                                      tenants, stop_token));
+    RACKPOOL_ASSIGN(tree, select_tree(record, trees, stop_token));
     RACKPOOL_ASSIGN(pool_paths, mount_tree(record, tree));
     tenant = tree.tenant;
     lower_paths.insert(lower_paths.end(), pool_paths.begin(), pool_paths.end());

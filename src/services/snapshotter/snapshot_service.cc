@@ -41,12 +41,12 @@ RpcResult<api::MountList> SnapshotService::create_snapshot(const Context& contex
     return api::MountList();
   }
   RACKPOOL_ASSIGN(lower_layers, snapshots_.get_child_layers(request.parent()));
-  RACKPOOL_ASSIGN(tenants, authorizer_.authorize_creation(context, request.key(), lower_layers));
+  RACKPOOL_ASSIGN(trees, authorizer_.authorize_creation(context, request.key(), lower_layers));
   RACKPOOL_TRY(snapshots_.create_snapshot(kind, request));
   auto mounts = snapshots_.get_snapshot(request.key()).and_then([&](const Snapshot& snapshot) {
     // A rebuild of lost tables downloads layers, as a pull does.
     const ImagePuller::RunningPull pull(puller_, "", {&context, /*holds_snapshot_lock=*/true});
-    return mounter_.mount_snapshot(snapshot, tenants, pull.get_stop_token());
+    return mounter_.mount_snapshot(snapshot, trees, pull.get_stop_token());
   });
   // If the removal fails too, containerd's garbage collection repeats it.
   if (!mounts) std::ignore = snapshots_.remove_snapshot(request.key());
@@ -107,8 +107,8 @@ RpcResult<api::MountList> SnapshotService::get_mounts(const Context& context,
   RACKPOOL_ASSIGN(snapshot, snapshots_.get_snapshot(key));
   if (snapshot.record.info().kind() == api::COMMITTED)
     return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + key + " is committed");
-  RACKPOOL_ASSIGN(tenants, authorizer_.authorize_mount(context, snapshot));
-  return mounter_.mount_snapshot(snapshot, tenants);
+  RACKPOOL_ASSIGN(trees, authorizer_.authorize_mount(context, snapshot));
+  return mounter_.mount_snapshot(snapshot, trees);
 }
 
 grpc::Status SnapshotService::Mounts(Context* context, const api::KeyRequest* request,

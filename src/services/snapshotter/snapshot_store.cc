@@ -284,7 +284,11 @@ ChainUsage SnapshotStore::get_chain_usage() {
   for (const Record& record : std::views::values(records_)) {
     if (!record.chain_id().empty()) usage.layer_chain_ids.insert(decode_digest(record.chain_id()));
     if (record.is_pooled()) usage.pool_chain_ids.insert(decode_digest(record.chain_id()));
-    if (const auto tree = get_mounted_tree(record)) usage.mounted_trees.insert(*tree);
+    auto tree = get_mounted_tree(record);
+    if (!tree) continue;
+    if (const auto layers = find_lower_layers(record); layers && layers->pool_record)
+      tree->chain_id = decode_digest(layers->pool_record->chain_id());
+    usage.mounted_trees.insert(*tree);
   }
   return usage;
 }

@@ -51,6 +51,7 @@ struct ChainUsage {
   std::set<registry::Digest> layer_chain_ids;
   // A subset of `layer_chain_ids`.
   std::set<registry::Digest> pool_chain_ids;
+  // A provisional tree has the id of the chain that it claims to be.
   std::set<mount::TreeKey> mounted_trees;
 };
 

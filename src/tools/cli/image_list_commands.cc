@@ -31,7 +31,9 @@ void print_image_table(const Message& images) {
     rows.push_back({escape_text(image.at("tenant").get<std::string>()), image.at("image"),
                     image.at("digest").get<std::string>().substr(0, kShortDigestLength),
                     format_size(size_bytes),
-                    format_percentage(image.at("resident_bytes"), size_bytes),
+                    image.at("unverified_bytes") != 0
+                        ? "filling"
+                        : format_percentage(image.at("resident_bytes"), size_bytes),
                     format_size(shared_bytes), std::to_string(node_count),
                     image.at("is_mounted") ? "yes" : "no"});
   }

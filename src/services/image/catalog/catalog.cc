@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "services/image/storage/pool_access.h"
 
@@ -41,14 +42,28 @@ Digest hash_blob(const ImageRecord& record, const ImageLayer& layer) {
       make_name("blob", {record.reference.repository.to_string(), layer.blob.digest.to_hex()}));
 }
 
+Digest hash_claim(const Digest& chain_id) { return hash_text("claim " + chain_id.to_hex()); }
+
+const Digest& get_unverified_digest() {
+  static const Digest digest = hash_text("unverified");
+  return digest;
+}
+
 // Returns the digests under which the index holds the record.
 std::vector<Digest> list_index_digests(const ImageRecord& record) {
-  std::vector digests{hash_reference(record.reference), hash_repository(record),
-                      record.manifest_digest, get_chain_id(record.layers)};
-  if (record.keychain != registry::Keychain()) digests.push_back(hash_registry(record));
-  for (const ImageLayer& layer : record.layers) {
-    digests.insert(digests.end(), {layer.diff_id, layer.chain_id, hash_blob(record, layer)});
+  std::vector digests{hash_repository(record), get_chain_id(record.layers)};
+  if (!record.is_retired) {
+    digests.insert(digests.end(), {hash_reference(record.reference), record.manifest_digest});
+    if (record.keychain != registry::Keychain()) digests.push_back(hash_registry(record));
   }
+  for (const ImageLayer& layer : record.layers) {
+    digests.insert(digests.end(), {layer.diff_id, layer.chain_id});
+    if (!layer.claimed_diff_id) digests.push_back(hash_blob(record, layer));
+  }
+  if (!record.is_provisional()) return digests;
+  for (const ImageLayer& layer : record.list_claimed_layers())
+    digests.push_back(hash_claim(layer.chain_id));
+  if (record.has_unverified_layer()) digests.push_back(get_unverified_digest());
   return digests;
 }
 
@@ -135,6 +150,13 @@ Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
   const std::lock_guard write_lock(write_mutex_);
   const auto entry = records_.find(key);
   const RecordPointer previous = entry == records_.end() ? nullptr : entry->second;
+  const bool has_other_layers =
+      previous && get_chain_id(previous->layers) != get_chain_id(record.layers);
+  if (has_other_layers && previous->is_provisional()) {
+    RACKPOOL_TRY(add_retired_record(*previous));
+  } else if (has_other_layers && record.is_provisional()) {
+    return make_error(ErrorCode::conflict, "another pull has verified the image meanwhile");
+  }
   Transaction transaction;
   share_credentials(record, transaction);
   share_retained_credentials(record, previous, transaction);
@@ -159,12 +181,56 @@ Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
   const auto added = std::make_shared<ImageRecord>(std::move(record));
   // A repeated pull changes only the order, which is not worth a write on the start path.
   if (!previous || has_new_owner || has_moved || transaction.records.contains(key) ||
-      previous->config_digest != added->config_digest) {
+      previous->config_digest != added->config_digest ||
+      !std::ranges::equal(previous->layers, added->layers, {}, &ImageLayer::table_name,
+                          &ImageLayer::table_name)) {
     transaction.records[key] = added;
   }
   RACKPOOL_TRY(commit_transaction(std::move(transaction)));
   set_record(key, added);
   return leases_.acquire_guard(lease_key);
+}
+
+Status Catalog::add_retired_record(ImageRecord record) {
+  if (!std::exchange(record.is_retired, true)) {
+    record.manifest_digest = hash_text("retired " + get_chain_id(record.layers).to_hex());
+    record.sequence = allocate_sequence();
+  }
+  Transaction transaction;
+  transaction.update_record(record);
+  RACKPOOL_TRY(commit_transaction(std::move(transaction)));
+  deletion_candidates_.insert(make_record_key(record.make_lease_key()));
+  return {};
+}
+
+// The retired record is committed first, so that an open chain has a record at every moment.
+Status Catalog::resolve_provisional_chain(
+    std::string_view tenant, const Digest& chain_id,
+    const std::optional<std::vector<ImageLayer>>& verified_layers, bool is_confirmed) {
+  const std::lock_guard write_lock(write_mutex_);
+  for (const RecordPointer& record : search_index(tenant, chain_id)) {
+    if (!record->has_unverified_layer() || (record->is_retired && !is_confirmed)) continue;
+    ImageRecord retired = *record;
+    for (ImageLayer& layer : retired.layers) {
+      if (!is_confirmed || !layer.is_unverified) continue;
+      layer.is_unverified = false;
+      layer.table_name = get_checked(verified_layers).at(layer.index).table_name;
+    }
+    RACKPOOL_TRY(add_retired_record(std::move(retired)));
+    if (record->is_retired) continue;
+    Transaction transaction;
+    if (verified_layers) {
+      ImageRecord& verified = transaction.update_record(*record);
+      verified.layers = *verified_layers;
+      verified.start_index_digest.reset();
+    } else {
+      transaction.records[make_record_key(record->make_lease_key())] = nullptr;
+      for (const ImageLease& lease : leases_.find_leases(record->make_lease_key()))
+        transaction.leases.removed_keys.push_back(lease.key);
+    }
+    RACKPOOL_TRY(commit_transaction(std::move(transaction)));
+  }
+  return {};
 }
 
 void Catalog::expire_earlier_tags(const ImageRecord& record, Transaction& transaction) const {
@@ -383,6 +449,19 @@ std::vector<RecordPointer> Catalog::find_layer_records(const Digest& digest) con
   return records;
 }
 
+std::vector<RecordPointer> Catalog::find_provisional_records(const Digest& chain_id) const {
+  return find_layer_records(hash_claim(chain_id));
+}
+
+std::vector<RecordPointer> Catalog::list_unverified_records() const {
+  return find_layer_records(get_unverified_digest());
+}
+
+std::vector<RecordPointer> Catalog::find_repository_records(const ImageRecord& record,
+                                                            std::size_t max_count) const {
+  return find_records(record.tenant, hash_repository(record), max_count);
+}
+
 RecordPointer Catalog::find_record(std::string_view tenant, const Digest& chain_id) const {
   // The chain id of a bottom layer is its diffID, which another image may have higher up.
   for (const std::size_t max_count : {std::size_t{1}, SIZE_MAX}) {
@@ -402,7 +481,8 @@ std::optional<ImageLayer> Catalog::find_pulled_layer(const ImageRecord& record,
                                                      const ImageLayer& layer) const {
   for (const RecordPointer& pulled : find_records(record.tenant, hash_blob(record, layer), 1)) {
     for (const ImageLayer& pulled_layer : pulled->layers) {
-      if (pulled_layer.blob.digest == layer.blob.digest) return pulled_layer;
+      if (pulled_layer.blob.digest == layer.blob.digest && !pulled_layer.claimed_diff_id)
+        return pulled_layer;
     }
   }
   return std::nullopt;

@@ -36,7 +36,16 @@ class Catalog {
   // Adds or replaces the record, with a lease for `record.owner`. The leases of Owner::tag on
   // earlier versions of its reference expire. The tenant's records of its repository all get the
   // credentials of the one with the greatest `credentials_sequence`. Returns a guard of the record.
+  // A provisional record that it replaces is retired. A provisional `record` replaces no verified
+  // one, and fails with `conflict` instead.
   [[nodiscard]] Result<std::shared_ptr<const void>> add_record(ImageRecord record);
+  // Ends the verification of the tenant's provisional chain `chain_id`. Each of its records is
+  // retired, and its leases pass to a record with `verified_layers`, or end if that is nullopt.
+  // With `is_confirmed`, the provisional layers use the tables of `verified_layers` from now on.
+  [[nodiscard]] Status resolve_provisional_chain(
+      std::string_view tenant, const Digest& chain_id,
+      const std::optional<std::vector<ImageLayer>>& verified_layers, bool is_confirmed);
+
   // Ends leases on images. It deletes an unreadable record whose last lease this ends.
   [[nodiscard]] Status release_images(std::span<const LeaseKey> keys);
   // A record that `find_record` returns after this call is not deleted while the result exists.
@@ -56,6 +65,13 @@ class Catalog {
                                                         const registry::Reference& reference) const;
   // As `find_records`, for all tenants.
   [[nodiscard]] std::vector<RecordPointer> find_layer_records(const Digest& digest) const;
+  // Returns the provisional records of all tenants whose images claim the chain `chain_id`, latest
+  // first. No other lookup finds a provisional layer by the diffID that it claims.
+  [[nodiscard]] std::vector<RecordPointer> find_provisional_records(const Digest& chain_id) const;
+  [[nodiscard]] std::vector<RecordPointer> list_unverified_records() const;
+  // Returns the tenant's records of the repository of `record`, as `find_records` does.
+  [[nodiscard]] std::vector<RecordPointer> find_repository_records(const ImageRecord& record,
+                                                                   std::size_t max_count) const;
   // Returns the tenant's most recently pulled image with this chain, or null.
   [[nodiscard]] RecordPointer find_record(std::string_view tenant, const Digest& chain_id) const;
   // Returns the tenant's latest pull with credentials from the registry of `record`, or null.
@@ -100,6 +116,8 @@ class Catalog {
   void share_retained_credentials(ImageRecord& record, const RecordPointer& previous,
                                   Transaction& transaction) const;
   void expire_earlier_tags(const ImageRecord& record, Transaction& transaction) const;
+  // Stores `record`, which is provisional, as a retired record. It leaves the original in place.
+  [[nodiscard]] Status add_retired_record(ImageRecord record);
   [[nodiscard]] Status commit_transaction(Transaction transaction);
   // Replaces a record in memory only. Null removes it.
   void set_record(const RecordKey& key, const RecordPointer& record);

@@ -43,6 +43,12 @@ struct Context {
   std::atomic<std::uint64_t> layer_load_count{0};
   std::atomic<std::uint64_t> refetch_count{0};
   std::atomic<std::uint64_t> uncached_page_count{0};
+  // As in FillCounters.
+  std::atomic<std::uint64_t> confirmed_index_count{0};
+  std::atomic<std::uint64_t> rejected_index_count{0};
+  std::atomic<std::uint64_t> ignored_index_count{0};
+  std::atomic<std::uint64_t> index_miss_count{0};
+  std::atomic<std::uint64_t> rebuilt_layer_count{0};
   // Of the spill files that exist now.
   std::atomic<std::uint64_t> spilled_bytes{0};
 };

@@ -41,8 +41,27 @@ std::optional<std::span<const ImageLayer>> ImageRecord::find_chain(const Digest&
   return std::span(layers.begin(), top + 1);
 }
 
+bool ImageRecord::has_unverified_layer() const {
+  return std::ranges::any_of(layers, &ImageLayer::is_unverified);
+}
+
+std::vector<ImageLayer> ImageRecord::list_claimed_layers() const {
+  std::vector<ImageLayer> claimed_layers = layers;
+  if (!is_provisional()) return claimed_layers;
+  for (ImageLayer& layer : claimed_layers) {
+    if (layer.claimed_diff_id) layer = {.blob = layer.blob, .diff_id = *layer.claimed_diff_id};
+  }
+  compute_chain_ids(claimed_layers);
+  return claimed_layers;
+}
+
+Digest ImageRecord::get_claimed_chain_id() const {
+  return is_provisional() ? get_chain_id(list_claimed_layers()) : get_chain_id(layers);
+}
+
+// With the claimed chain id, the leases of a provisional record also name its verified successor.
 LeaseKey ImageRecord::make_lease_key(Owner holder) const {
-  return {tenant, get_chain_id(layers), reference.to_string(), manifest_digest, holder};
+  return {tenant, get_claimed_chain_id(), reference.to_string(), manifest_digest, holder};
 }
 
 std::uint64_t ImageRecord::sum_compressed_bytes() const {
@@ -73,6 +92,11 @@ std::string encode_record(const ImageRecord& record) {
                       {"page_count", layer.page_count},
                       {"has_origin", layer.has_origin},
                       {"origin_endpoints", layer.origin_endpoints}});
+    if (!layer.table_name.empty()) layers.back()["table_name"] = layer.table_name;
+    if (layer.claimed_diff_id) {
+      layers.back()["claimed_diff_id"] = layer.claimed_diff_id->to_string();
+      layers.back()["is_unverified"] = layer.is_unverified;
+    }
   }
   json document{{"tenant", record.tenant},
                 {"reference", record.reference.to_string()},
@@ -82,6 +106,10 @@ std::string encode_record(const ImageRecord& record) {
                 {"auth_file", record.auth_file.native()},
                 {"sequence", record.sequence}};
   if (record.config_digest) document["config_digest"] = record.config_digest->to_string();
+  if (record.start_index_digest) {
+    document["start_index_digest"] = record.start_index_digest->to_string();
+    document["is_retired"] = record.is_retired;
+  }
   if (const auto& retained = record.retained_credentials) {
     document["retained_keychain"] = retained->keychain.serialize();
     document["retained_auth_file"] = retained->auth_file.native();
@@ -117,6 +145,9 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
     record.config_digest =
         registry::ContentDigest::parse(document.at("config_digest").get<std::string>()).value();
   }
+  if (document.contains("start_index_digest"))
+    record.start_index_digest = get_digest(document.at("start_index_digest"));
+  record.is_retired = document.value("is_retired", false);
   document.at("sequence").get_to(record.sequence);
   for (const json& layer : document.at("layers")) {
     ImageLayer& added = record.layers.emplace_back();
@@ -134,6 +165,10 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
     // Without `origin_endpoints`, a mirror may have supplied the blob.
     added.has_origin = layer.value("has_origin", false) && layer.contains("origin_endpoints");
     added.origin_endpoints = layer.value("origin_endpoints", "");
+    added.table_name = layer.value("table_name", "");
+    if (layer.contains("claimed_diff_id"))
+      added.claimed_diff_id = get_digest(layer.at("claimed_diff_id"));
+    added.is_unverified = layer.value("is_unverified", false);
   }
   compute_chain_ids(record.layers);
   return record;

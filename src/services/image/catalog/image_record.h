@@ -32,6 +32,17 @@ struct ImageRecord {
   std::uint64_t credentials_sequence = 0;
   // Absent from a migrated record.
   std::optional<registry::ContentDigest> config_digest;
+  // Set if a layer is provisional: StartIndexStatement::digest of the index that describes it.
+  std::optional<Digest> start_index_digest;
+  // Whether the record is provisional and no longer stands for an image, so that only a lease on
+  // its chain keeps it. Its `manifest_digest` then merely makes its key unique.
+  bool is_retired = false;
+
+  [[nodiscard]] bool is_provisional() const { return start_index_digest.has_value(); }
+  [[nodiscard]] bool has_unverified_layer() const;
+  // Returns `layers` with the diffIDs and chain ids that the image claims, and none provisional.
+  [[nodiscard]] std::vector<ImageLayer> list_claimed_layers() const;
+  [[nodiscard]] Digest get_claimed_chain_id() const;
 
   // Returns the layers of the chain `chain_id`, or nullopt if it is not one of this image's.
   [[nodiscard]] std::optional<std::span<const ImageLayer>> find_chain(const Digest& chain_id) const;

@@ -108,7 +108,8 @@ struct PullRequest {
 
 struct ImageLayer {
   registry::Descriptor blob;
-  // Computed from the layer's bytes, and equal to the image's claim.
+  // Computed from the layer's bytes, and equal to the image's claim. With `claimed_diff_id`, it is
+  // a provisional id instead (fill/provisional_layer.h).
   Digest diff_id;
   // Names the chain from the bottom layer up to this one.
   Digest chain_id;
@@ -121,6 +122,15 @@ struct ImageLayer {
   bool has_origin = false;
   // EndpointSet::name_suffix of the servers to which `has_origin` applies.
   std::string origin_endpoints;
+  // The name of its table, unless that is the one which all users of the blob share.
+  std::string table_name;
+  // Set if the layer is provisional.
+  std::optional<Digest> claimed_diff_id;
+  // Whether the layer is provisional, and has not been found to equal the layer that it claims.
+  bool is_unverified = false;
+
+  // Whether the layer is provisional or rebuilt, and so says nothing about its blob.
+  [[nodiscard]] bool is_from_start_index() const { return claimed_diff_id || !table_name.empty(); }
 };
 
 struct Image {
@@ -136,6 +146,9 @@ struct Image {
   // Names the chain of all layers, as the registry's manifest lists them. It does not depend on
   // `layers`. For an image without layers, the digest of no bytes.
   Digest chain_id;
+  // The chain to open for a container: `chain_id`, or a provisional chain after a lazy start. Then
+  // `layers` and `chain_id` may be mere claims, which only this chain's tenant may rely on.
+  Digest tree_chain_id;
   registry::RuntimeConfig runtime_config;
   // The file contents of all layers.
   std::uint64_t size_bytes = 0;
@@ -171,6 +184,9 @@ struct ImageUsage {
   // What further copies of its layers, one for each further node, would hold of `resident_bytes`.
   // Copies that an earlier image in the list has counted are omitted.
   std::uint64_t copy_bytes = 0;
+  // The part of `size_bytes` that has started from an index and is not verified yet. None of it
+  // counts as resident.
+  std::uint64_t unverified_bytes = 0;
   bool is_mounted = false;
   // The nodes that have pulled the image, in increasing order.
   std::vector<NodeId> node_ids;
@@ -184,6 +200,19 @@ struct TenantImageUsage {
 };
 
 enum class ListScope { node, rack };
+
+struct FillCounters {
+  // Totals of start indexes, by their outcome.
+  std::uint64_t confirmed_index_count = 0;
+  std::uint64_t rejected_index_count = 0;
+  std::uint64_t ignored_index_count = 0;
+  // Fetches for reads of pages that a fill had not brought yet.
+  std::uint64_t miss_count = 0;
+  std::uint64_t rebuilt_layer_count = 0;
+  // The current values.
+  std::uint64_t running_count = 0;
+  std::uint64_t missing_bytes = 0;
+};
 
 // Totals since the store was opened.
 struct StoreCounters {
@@ -202,6 +231,7 @@ struct StoreCounters {
   std::uint64_t protected_bytes = 0;
   // Of the layer tables that refetches keep in memory.
   std::uint64_t refetch_table_bytes = 0;
+  FillCounters fills;
 };
 
 struct StoredTrace {

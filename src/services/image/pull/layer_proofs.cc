@@ -30,10 +30,11 @@ Result<ImageLayer> apply_proof(ImageLayer layer, const Proof& proof) {
         concatenate("size mismatch: the manifest claims ", layer.blob.size, " bytes, but blob ",
                     layer.blob.digest.to_string(), " has ", proof.blob_bytes));
   }
-  if (proof.diff_id != layer.diff_id) {
+  if (const Digest diff_id = layer.claimed_diff_id.value_or(layer.diff_id);
+      proof.diff_id != diff_id) {
     return make_error(
         ErrorCode::corrupt,
-        concatenate("diffID mismatch: the image claims ", layer.diff_id.to_string(), ", but blob ",
+        concatenate("diffID mismatch: the image claims ", diff_id.to_string(), ", but blob ",
                     layer.blob.digest.to_string(), " decompresses to ", proof.diff_id.to_string()));
   }
   layer.size_bytes = proof.size_bytes;
@@ -107,6 +108,7 @@ Result<bool> LayerProofs::has_unproven_origin(const ImageLayer& layer) const {
 }
 
 Status LayerProofs::publish_proof(const ImageLayer& layer) const {
+  if (layer.is_from_start_index()) return {};
   Proof proof{layer.diff_id, layer.blob.size, layer.size_bytes, layer.page_count};
   const auto write_page = [&](const std::string& name) {
     return pool_.replace_page(make_shared_key(name), get_object_bytes(proof));

@@ -41,7 +41,7 @@ class LayerProofs {
   // Whether the record's repository has an origin page that find_proofs does not accept.
   [[nodiscard]] Result<bool> has_unproven_origin(const ImageLayer& layer) const;
   // Writes the origin page of a verified layer if it `has_origin`, and a grant unless that
-  // suffices.
+  // suffices. A start index proves nothing about a blob, so its layers get neither.
   [[nodiscard]] Status publish_proof(const ImageLayer& layer) const;
   // Writes a grant, and returns the verified layer, if `source` has an origin page. The caller has
   // checked the tenant's access to `source`.

@@ -22,13 +22,8 @@ constexpr unsigned kRemotePoolWorkerCount = 48;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
 // How long a load from another repository may make no progress before a waiter uses its own.
 constexpr Duration kSourceStallTimeout = 3s;
-// A load for a start protects one page in this many, and renews that at every kRenewalPeriod-th
-// progress report.
-constexpr unsigned kSamplePeriod = 4;
+// A load for a start renews its protection at every kRenewalPeriod-th progress report.
 constexpr unsigned kRenewalPeriod = 10;
-// Equals PageUsage's kUnusedSegmentAge, so that an unread image's pooled layers rank with its new
-// ones: below running images, and above those that have been idle for longer.
-constexpr Duration kUnreadImageUseAge = 5s;
 
 template <typename T>
 Result<T> add_layer_to_error(const ImageLayer& layer, Result<T> result) {
@@ -42,7 +37,8 @@ Result<T> add_layer_to_error(const ImageLayer& layer, Result<T> result) {
 }  // namespace
 
 std::string make_layer_table_name(const ImageLayer& layer) {
-  return make_name("layer2", {layer.blob.digest.to_hex()});
+  return layer.table_name.empty() ? make_name("layer2", {layer.blob.digest.to_hex()})
+                                  : layer.table_name;
 }
 
 std::vector<std::string> list_table_names(std::span<const ImageLayer> layers) {
@@ -105,8 +101,25 @@ Result<ProvidedLayers> LayerProvider::provide_layers(const ProgressCallback& on_
   return provided;
 }
 
+Result<std::vector<std::size_t>> LayerProvider::list_absent_layers() {
+  RACKPOOL_ASSIGN(jobs, find_missing_layers());
+  const auto try_other_source = [&](std::size_t index) -> Status {
+    Job& job = *jobs[index];
+    RACKPOOL_ASSIGN(is_proven, find_proof(job));
+    RACKPOOL_ASSIGN(source, proofs_.find_other_source(*job.layer));
+    if (!is_proven && source) std::ignore = use_source(job, *source, Duration::zero());
+    return {};
+  };
+  RACKPOOL_TRY(run_in_parallel(jobs.size(), kMaxWorkerCount, try_other_source));
+  std::vector<std::size_t> indexes;
+  for (const Job* job : jobs) {
+    if (!job->verified_layer) indexes.push_back(job->layer->index);
+  }
+  return indexes;
+}
+
 Result<std::vector<LayerProvider::Job*>> LayerProvider::find_missing_layers() {
-  RACKPOOL_ASSIGN(proven_layers, proofs_.find_proofs(record_.layers));
+  RACKPOOL_ASSIGN(proven_layers, proofs_.find_proofs(record_.list_claimed_layers()));
   std::vector<Job*> missing_jobs;
   for (const ImageLayer& layer : record_.layers) {
     const auto has_same_claims = [&](const ImageLayer& other) {
@@ -119,7 +132,8 @@ Result<std::vector<LayerProvider::Job*>> LayerProvider::find_missing_layers() {
                         concatenate("the image lists layer ", layer.blob.digest.to_string(),
                                     " twice, with a diffID or size mismatch"));
     }
-    job = &jobs_.emplace_back(&layer, proven_layers[layer.index]);
+    job = &jobs_.emplace_back(&layer,
+                              layer.is_from_start_index() ? layer : proven_layers[layer.index]);
     if (!job->verified_layer && is_for_start_) {
       const auto pulled_layer = context_.catalog.find_pulled_layer(record_, layer);
       if (pulled_layer && has_same_claims(*pulled_layer)) job->verified_layer = pulled_layer;
@@ -410,6 +424,8 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
 Status LayerProvider::stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
                                   registry::EndpointSelection& selection,
                                   const std::stop_token& stop_token) {
+  if (const auto copy = blob_copies_.find(layer.blob.digest); copy != blob_copies_.end())
+    return copy->second(sink);
   const registry::Repository& repository = record_.reference.repository;
   const CombinedStopSource stop_source(stop_token, stop_source_.get_token());
   Status status =
@@ -435,10 +451,10 @@ void LayerProvider::sample_pages(std::span<const PageRecord> pages) {
   const std::uint64_t quota_bytes = context_.get_protected_quota_bytes();
   std::vector<Digest> digests;
   for (const PageRecord& page : pages) {
-    if (!is_for_start_ || DigestHash()(page.digest) % kSamplePeriod != 0) continue;
+    if (!is_for_start_ || DigestHash()(page.digest) % kProtectionSamplePeriod != 0) continue;
     const std::lock_guard lock(sample_mutex_);
     sampled_bytes_ += page.size;
-    if (quota_bytes != 0 && sampled_bytes_ * kSamplePeriod > quota_bytes) break;
+    if (quota_bytes != 0 && sampled_bytes_ * kProtectionSamplePeriod > quota_bytes) break;
     digests.push_back(sampled_pages_.emplace_back(page.digest));
   }
   if (!digests.empty()) protect_pages(digests);
@@ -461,7 +477,7 @@ void LayerProvider::protect_pages(std::span<const Digest> digests) {
   std::vector<Key> keys(digests.size());
   std::ranges::transform(digests, keys.begin(), make_content_key);
   std::unique_lock lock(sample_mutex_);
-  const std::uint64_t image_bytes = std::max(sampled_bytes_ * kSamplePeriod, blob_bytes_);
+  const std::uint64_t image_bytes = std::max(sampled_bytes_ * kProtectionSamplePeriod, blob_bytes_);
   lock.unlock();
   Duration use_age = kUnreadImageUseAge;
   if (record_.owner != Owner::mount_command &&

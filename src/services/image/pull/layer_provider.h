@@ -7,6 +7,12 @@
 
 namespace rackpool::image {
 
+// A load for a start protects one page in this many.
+inline constexpr unsigned kProtectionSamplePeriod = 4;
+// Equals PageUsage's kUnusedSegmentAge, so that an unread image's pooled layers rank with its new
+// ones: below running images, and above those that have been idle for longer.
+inline constexpr Duration kUnreadImageUseAge = std::chrono::seconds(5);
+
 // A layer table, and a copy of all its bytes in memory.
 struct OpenLayer {
   [[nodiscard]] static Result<OpenLayer> read(const TablePointer& file);
@@ -44,8 +50,19 @@ class LayerProvider {
                 bool is_for_start = false, bool retries_mirrors = true);
 
   // Ensures that each layer has been loaded, by any node, and has the diffID that the image claims.
+  // It returns a layer with ImageLayer::is_from_start_index as it is.
   // Fails with `unavailable` if no load can begin for long while the link to the pool is congested.
   [[nodiscard]] Result<ProvidedLayers> provide_layers(const ProgressCallback& on_progress);
+  // Instead of `provide_layers`: returns the index of each distinct layer that it would download.
+  [[nodiscard]] Result<std::vector<std::size_t>> list_absent_layers();
+
+  // Passes a whole blob, as the record's repository has supplied it, to its argument.
+  using BlobCopy = std::function<Status(const registry::BlobSink&)>;
+  // Precedes all other calls. Loads of that blob read `copy` instead of the registry.
+  void add_blob_copy(const registry::ContentDigest& digest, BlobCopy copy) {
+    blob_copies_[digest] = std::move(copy);
+  }
+
   // Returns the table from disk or from the pool, and loads the layer again if both have lost it.
   // That load calls `on_download`, if it is set, for each piece of the blob. A wait for another
   // load calls it whenever that one has made progress.
@@ -112,6 +129,7 @@ class LayerProvider {
   // True from the start of `provide_layers` until a job gets a permit or ends. `open_layer` serves
   // the reads of running containers, and so has no such timeout.
   std::atomic<bool> has_queue_timeout_{false};
+  std::map<registry::ContentDigest, BlobCopy> blob_copies_;
   // One for each distinct blob.
   std::deque<Job> jobs_;
   std::map<registry::ContentDigest, Job*> jobs_by_blob_;

@@ -145,7 +145,7 @@ std::vector<LayerSource> list_layer_sources(const Catalog& catalog, std::string_
   std::map<std::tuple<registry::Repository, registry::ContentDigest>, LayerSource> sources_by_blob;
   for (const RecordPointer& record : catalog.find_records(tenant, diff_id)) {
     const auto layer = std::ranges::find(record->layers, diff_id, &ImageLayer::diff_id);
-    if (layer == record->layers.end()) continue;
+    if (layer == record->layers.end() || layer->is_unverified) continue;
     const auto [entry, is_new] = sources_by_blob.try_emplace(
         {record->reference.repository, layer->blob.digest}, LayerSource{record, &*layer});
     if (record->retained_credentials)

@@ -37,6 +37,8 @@ struct TreeOpener {
       RACKPOOL_ASSIGN(opened, open_layer(layer));
       // Opening copies a table to the disk, so this cannot wait for the builder's check.
       RACKPOOL_TRY(check_table_bytes(table_bytes += opened.table.get_content_bytes(), limits));
+      // The identity and the origin of a provisional layer's tree derive from its provisional id.
+      if (layer.claimed_diff_id) opened.table.summary.diff_id = layer.diff_id;
       opened_layers.push_back(opened);
     }
     RACKPOOL_TRY(write_tables(opened_layers));

@@ -30,20 +30,22 @@ constexpr Duration kLostRequestTimeout = 500ms;
 // Limits the wait for another repository's fetch of a span of any size.
 constexpr Duration kBlobLockTimeout = 1s;
 
-// Tables and the containers' writable layers need the rest of the file system more. A tmpfs is
-// memory, so there the node's spill files take only a quarter of the space that other files leave.
-bool has_space_for_spill(int descriptor, std::uint64_t spilled_bytes) {
-  struct statfs status{};
-  return ::fstatfs(descriptor, &status) == 0 && status.f_bavail > status.f_blocks / 10 &&
-         (status.f_type != TMPFS_MAGIC || 3 * spilled_bytes < status.f_bavail * status.f_bsize);
-}
-
 // One batch of lookups covers all request pages of a span.
 std::string make_request_name(const std::string& span_name, std::uint32_t page_index) {
   return span_name + "/" + std::to_string(page_index % page_cache::kMaxPageBatchSize);
 }
 
 }  // namespace
+
+// Tables and the containers' writable layers need the rest of the file system more. A tmpfs is
+// memory, so there the node's spill files take only a quarter of the space that other files leave.
+bool has_space_for_spill(int descriptor, std::uint64_t spilled_bytes, std::uint64_t added_bytes) {
+  struct statfs status{};
+  if (::fstatfs(descriptor, &status) != 0) return false;
+  const std::uint64_t free_bytes = status.f_bavail * status.f_bsize;
+  return free_bytes > status.f_blocks / 10 * status.f_bsize + added_bytes &&
+         (status.f_type != TMPFS_MAGIC || 3 * spilled_bytes + 4 * added_bytes < free_bytes);
+}
 
 SpanFetcher::SpanFetcher(Context& context, PageBuffer& page_buffer, OpenLayer layer)
     : context_(context),

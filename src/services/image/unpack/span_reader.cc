@@ -14,13 +14,15 @@ constexpr std::size_t kOutputBlockBytes = 256 << 10;
 // How far the first request reaches into the next span, for the last pages of this one. Each
 // further request is twice as long as the previous addition.
 constexpr std::uint64_t kOverlapBytes = 80 << 10;
+// A pack and one page of a large file. Only the table of a start index can state more.
+constexpr std::size_t kMaxOpenPageCount = 2;
 
 }  // namespace
 
 // Copies the extents of a span's pages out of the stream.
 class SpanReader::PageAssembler {
  public:
-  PageAssembler(const SpanReader& reader, std::size_t span_index, std::uint64_t stream_offset,
+  PageAssembler(const SpanReader& reader, StreamRange range, std::uint64_t stream_offset,
                 const RecoveredPageSink& sink)
       : reader_(reader),
         extents_(reader.table_.extents),
@@ -30,10 +32,8 @@ class SpanReader::PageAssembler {
       return std::ranges::lower_bound(extents_, offset, {}, &ExtentRecord::stream_offset) -
              extents_.begin();
     };
-    const auto checkpoints = reader.table_.checkpoints;
-    span_.first = next_extent_ = find_extent(stream_offset);
-    span_.end = span_index < checkpoints.size() ? find_extent(checkpoints[span_index].stream_offset)
-                                                : extents_.size();
+    span_.first = next_extent_ = find_extent(range.begin);
+    span_.end = find_extent(range.end);
   }
 
   [[nodiscard]] bool is_done() const { return next_extent_ >= span_.end && open_pages_.empty(); }
@@ -46,6 +46,8 @@ class SpanReader::PageAssembler {
       if (page_extents.first < span_.first || page_extents.first >= span_.end) continue;
       const PageRecord& record = reader_.table_.shared.pages[extent.page_index];
       auto& page = open_pages_.try_emplace(extent.page_index, record.size).first->second;
+      if (open_pages_.size() > kMaxOpenPageCount)
+        return make_error(ErrorCode::corrupt, "the layer table interleaves more than two pages");
       const std::uint64_t extent_end = extent.stream_offset + extent.length;
       const std::uint64_t copy_start = std::max(start, extent.stream_offset);
       std::memcpy(&page[extent.page_offset + (copy_start - extent.stream_offset)],
@@ -71,7 +73,6 @@ class SpanReader::PageAssembler {
   ExtentRange span_;
   std::size_t next_extent_ = 0;
   std::uint64_t stream_offset_;
-  // At most a pack and one page of a large file.
   std::map<std::uint32_t, std::vector<std::byte>> open_pages_;
 };
 
@@ -85,30 +86,55 @@ SpanReader::SpanReader(const LayerTable& table)
 }
 
 std::uint64_t SpanReader::get_span_bytes(std::size_t span_index) const {
-  const auto checkpoints = table_.checkpoints;
-  return (span_index < checkpoints.size() ? checkpoints[span_index].stream_offset
-                                          : table_.summary.stream_bytes) -
-         (span_index > 0 ? checkpoints[span_index - 1].stream_offset : 0);
+  return get_span_start(span_index + 1).stream_offset - get_span_start(span_index).stream_offset;
+}
+
+CheckpointRecord SpanReader::get_span_start(std::size_t span_index) const {
+  if (span_index == 0) return {};
+  if (span_index < get_span_count()) return table_.checkpoints[span_index - 1];
+  return {table_.summary.blob_bytes * 8, table_.summary.stream_bytes};
+}
+
+StreamRange SpanReader::get_page_range(std::uint32_t page_index) const {
+  const ExtentRange range = extents_by_page_[page_index];
+  if (range.end == 0) return {};
+  const ExtentRecord& last = table_.extents[range.end - 1];
+  return {table_.extents[range.first].stream_offset, last.stream_offset + last.length};
+}
+
+std::size_t SpanReader::find_span_at(std::uint64_t stream_offset) const {
+  return std::ranges::upper_bound(table_.checkpoints, stream_offset, {},
+                                  &CheckpointRecord::stream_offset) -
+         table_.checkpoints.begin();
 }
 
 std::optional<std::size_t> SpanReader::find_span(std::uint32_t page_index) const {
-  const ExtentRange range = extents_by_page_[page_index];
+  const StreamRange range = get_page_range(page_index);
   if (range.end == 0) return std::nullopt;
-  return std::ranges::upper_bound(table_.checkpoints, table_.extents[range.first].stream_offset, {},
-                                  &CheckpointRecord::stream_offset) -
-         table_.checkpoints.begin();
+  return find_span_at(range.begin);
 }
 
 Status SpanReader::read_span(std::size_t span_index, const RangeSource& source,
                              const RecoveredPageSink& sink,
                              const std::function<Status(std::uint64_t)>& check_memory) const {
+  const CheckpointRecord end = get_span_start(span_index + 1);
+  const auto get_window = [&] {
+    return span_index > 0 && !table_.windows.empty() ? Bytes(table_.windows[span_index - 1])
+                                                     : Bytes();
+  };
+  return read_pages({.range = {get_span_start(span_index).stream_offset, end.stream_offset},
+                     .blob_end = end.blob_bit_offset / 8 + kOverlapBytes,
+                     .get_window = get_window},
+                    source, sink, check_memory);
+}
+
+Status SpanReader::read_pages(const PageRequest& request, const RangeSource& source,
+                              const RecoveredPageSink& sink,
+                              const std::function<Status(std::uint64_t)>& check_memory) const {
   BufferPool buffers(kOutputBlockBytes);
-  DecoderOptions options{.buffers = &buffers};
-  if (span_index > 0) {
-    options.start = table_.checkpoints[span_index - 1];
-    if (!table_.windows.empty()) options.start_window = table_.windows[span_index - 1];
-  }
-  PageAssembler assembler(*this, span_index, options.start.stream_offset, sink);
+  DecoderOptions options{.buffers = &buffers,
+                         .start = get_span_start(find_span_at(request.range.begin))};
+  PageAssembler assembler(*this, request.range, options.start.stream_offset, sink);
   std::unique_ptr<Decoder> decoder;
   std::uint64_t output_bytes = 0;
   options.on_output = [&](const Block& block) -> Status {
@@ -119,24 +145,27 @@ Status SpanReader::read_span(std::size_t span_index, const RangeSource& source,
     }
     return assembler.add_bytes(block.get_bytes());
   };
-  decoder = create_decoder(table_.summary.compression, options);
-  const auto decode_bytes = [&](Bytes bytes) {
-    return bytes.empty() || assembler.is_done() ? Status{} : decoder->decode(bytes);
+  const auto decode_bytes = [&](Bytes bytes) -> Status {
+    if (bytes.empty() || assembler.is_done()) return {};
+    if (!decoder) {
+      RACKPOOL_ASSIGN(window, request.get_window());
+      options.start_window = window;
+      decoder = create_decoder(table_.summary.compression, options);
+    }
+    return decoder->decode(bytes);
   };
 
   const std::uint64_t blob_bytes = table_.summary.blob_bytes;
   std::uint64_t offset = options.start.blob_bit_offset / 8;
-  std::uint64_t end = span_index < table_.checkpoints.size()
-                          ? table_.checkpoints[span_index].blob_bit_offset / 8
-                          : blob_bytes;
-  for (std::uint64_t overlap = kOverlapBytes; !assembler.is_done(); overlap *= 2) {
+  std::uint64_t end = std::max(request.blob_end, offset + 1);
+  for (std::uint64_t overlap = 2 * kOverlapBytes; !assembler.is_done(); overlap *= 2) {
     if (offset == blob_bytes) {
       return make_error(ErrorCode::corrupt, "the blob ends before the last page of its table");
     }
-    end += std::min(overlap, blob_bytes - end);
+    end = std::min(end, blob_bytes);
     RACKPOOL_TRY(source({offset, end - offset}, decode_bytes));
-    RACKPOOL_TRY(decoder->flush_output());
-    offset = end;
+    if (decoder) RACKPOOL_TRY(decoder->flush_output());
+    offset = std::exchange(end, end + overlap);
   }
   return {};
 }

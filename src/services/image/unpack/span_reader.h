@@ -18,6 +18,12 @@ using RangeSource = std::function<Status(registry::ByteRange, const registry::Bl
 // Receives a page that matches its digest.
 using RecoveredPageSink = std::function<Status(std::uint32_t page_index, Bytes page)>;
 
+// Offsets in a layer's uncompressed stream.
+struct StreamRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+};
+
 // The table's bytes must outlive the reader. Thread-safe.
 class SpanReader {
  public:
@@ -32,6 +38,25 @@ class SpanReader {
   // `check_memory`, if set, receives the size of the decoder's window; an error ends the call.
   [[nodiscard]] Status read_span(
       std::size_t span_index, const RangeSource& source, const RecoveredPageSink& sink,
+      const std::function<Status(std::uint64_t)>& check_memory = {}) const;
+
+  // Returns the offsets from the first byte of the page to its last, which are equal for a hole.
+  [[nodiscard]] StreamRange get_page_range(std::uint32_t page_index) const;
+  [[nodiscard]] std::size_t find_span_at(std::uint64_t stream_offset) const;
+  // Returns the checkpoint at which the span starts. That of `get_span_count` is the layer's end.
+  [[nodiscard]] CheckpointRecord get_span_start(std::size_t span_index) const;
+
+  struct PageRequest {
+    // Selects the pages whose first byte lies in it.
+    StreamRange range;
+    // The blob offset at which the first request ends. Further ones follow if a page needs them.
+    std::uint64_t blob_end = 0;
+    // Returns the window of the span of `range.begin`. It is called once the first bytes are there.
+    std::function<Result<Bytes>()> get_window;
+  };
+  // As `read_span`, for any consecutive pages.
+  [[nodiscard]] Status read_pages(
+      const PageRequest& request, const RangeSource& source, const RecoveredPageSink& sink,
       const std::function<Status(std::uint64_t)>& check_memory = {}) const;
 
  private:

@@ -73,7 +73,16 @@ void StartTracer::begin_recording(std::shared_ptr<const Tree> tree,
                                    .end_time = Clock::now() + kTreeRecordingDuration};
   schedule_store(recording, recording.end_time);
   is_recording_ = true;
-  replay_workers_.submit_task([this, tree = std::move(tree)] { replay_trace(*tree); });
+  if (!tree->chain.is_filling()) {
+    replay_workers_.submit_task([this, tree = std::move(tree)] { replay_trace(*tree); });
+    return;
+  }
+  // A replay fetches nothing, so it follows the start pack.
+  fill_replay_workers_.submit_task(
+      [this, tree = std::move(tree), stop_token = store_thread_.get_stop_token()] {
+        tree->chain.wait_for_start_pack(stop_token);
+        replay_trace(*tree);
+      });
 }
 
 void StartTracer::announce_container(std::uint64_t tree_number) {

@@ -88,6 +88,8 @@ class StartTracer {
   // By tree number.
   std::map<std::uint64_t, Recording> recordings_;
   image::WorkerPool replay_workers_{2};
+  // Their tasks wait for a registry, which must delay no other replay.
+  image::WorkerPool fill_replay_workers_{16};
   std::jthread store_thread_;
 };
 

@@ -1,6 +1,7 @@
 // Pulling an image: resolving it, providing its layers and its tree, and recording it.
 #pragma once
 
+#include "services/image/fill/fill_table.h"
 #include "services/image/pull/layer_provider.h"
 #include "services/image/pull/shared_calls.h"
 #include "services/image/pull/start_queue.h"
@@ -11,7 +12,7 @@ namespace rackpool::image {
 // Thread-safe.
 class Puller {
  public:
-  explicit Puller(Context& context) : context_(context) {}
+  Puller(Context& context, FillTable& fills) : context_(context), fills_(fills) {}
 
   // As Store::pull. Logs one line, with the duration of each phase.
   [[nodiscard]] Result<Image> pull_image(const PullRequest& request);
@@ -27,6 +28,12 @@ class Puller {
   struct PullReport;
 
   [[nodiscard]] Result<Image> run_phases(const PullRequest& request, PullReport& report);
+  // Provides the layers and the tree of `record`, and stores it. It sets only those members of the
+  // result that depend on them. It returns nullopt if the layers must be loaded without an index.
+  [[nodiscard]] Result<std::optional<Image>> load_image(const PullRequest& request,
+                                                        ImageRecord record, bool may_be_provisional,
+                                                        const std::stop_token& stop_token,
+                                                        PullReport& report);
   [[nodiscard]] Result<registry::ResolvedImage> resolve_image(const PullRequest& request,
                                                               const std::stop_token& stop_token);
   [[nodiscard]] Result<ProvidedLayers> provide_layers(const PullRequest& request,
@@ -35,6 +42,7 @@ class Puller {
                                                       PullReport& report);
 
   Context& context_;
+  FillTable& fills_;
   StartQueue start_queue_{*context_.options.clock,
                           [this] { return is_link_congested(context_.pool); }};
   std::atomic<std::uint64_t> resolve_count_{0};

@@ -1,10 +1,12 @@
-#include "services/image/pull/puller.h"
+#include "services/image/puller.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "core/base/checked_optional.h"
 #include "core/base/units.h"
+#include "services/image/fill/provisional_layer.h"
 #include "services/image/storage/document_cache.h"
 
 namespace rackpool::image {
@@ -97,36 +99,80 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
     record.layers.push_back({.blob = layer.blob, .diff_id = layer.diff_id});
   }
   compute_chain_ids(record.layers);
-  const Digest manifest_chain_id = get_chain_id(record.layers);
+  // The path of `rackpool mount` has no container to kill if the index turns out to be wrong.
+  const bool may_be_provisional = request.is_for_start && record.owner != Owner::mount_command;
+  auto loaded = load_image(request, record, may_be_provisional, stop_token, report);
+  if (loaded && !*loaded)
+    loaded = load_image(request, record, /*may_be_provisional=*/false, stop_token, report);
+  RACKPOOL_TRY(loaded);
+
+  Image image = get_checked(std::move(*loaded));
+  image.reference = request.reference;
+  image.resolved_digest = resolved->resolved_digest;
+  image.manifest_digest = record.manifest_digest;
+  image.config_digest = resolved->config_digest;
+  image.is_checkpoint = resolved->is_checkpoint;
+  image.chain_id = get_chain_id(record.layers);
+  image.runtime_config = std::move(resolved->runtime_config);
+  return image;
+}
+
+Result<std::optional<Image>> Puller::load_image(const PullRequest& request, ImageRecord record,
+                                                bool may_be_provisional,
+                                                const std::stop_token& stop_token,
+                                                PullReport& report) {
+  Image image{.tree_chain_id = get_chain_id(record.layers)};
   const auto table_hold =
       context_.tables.try_hold_tables(list_table_names(record.layers), record.tenant);
   RACKPOOL_TRY(table_hold);
+  // An index that gives no usable tree must not fail an image that has one.
+  const auto ignore_index = [&](const Error& error) -> Result<std::optional<Image>> {
+    RACKPOOL_TRY(check_not_stopped(stop_token));
+    report_ignored_index(context_, record, error.describe());
+    return std::nullopt;
+  };
+  const auto plan =
+      fills_.plan_layers(record, request.is_for_start, may_be_provisional, stop_token);
+  if (!plan && may_be_provisional) return ignore_index(plan.error());
+  RACKPOOL_TRY(plan);
   RACKPOOL_ASSIGN(provided, provide_layers(request, record, stop_token, report));
-  // From here on, the claimed diffIDs are known to be the computed ones.
+  // From here on, each diffID is a computed one or a provisional id.
   record.layers = provided.layers;
 
   report.begin_phase("tree");
+  std::shared_ptr<const void> chain_guard;
+  if (record.is_provisional()) {
+    image.tree_chain_id = get_chain_id(record.layers);
+  } else if (may_be_provisional) {
+    // A tree that a lazy start has left has the image in the kernel's cache.
+    if (const auto mounted = find_confirmed_tree(context_, record.tenant, image.tree_chain_id)) {
+      chain_guard = context_.catalog.guard_chain(record.tenant, *mounted);
+      if (context_.catalog.find_record(record.tenant, *mounted)) image.tree_chain_id = *mounted;
+    }
+  }
   // A node's start restores the mounts of `rackpool mount`, and must not wait for a download.
   const bool needs_tables = record.owner == Owner::mount_command;
-  RACKPOOL_ASSIGN(tree, share_tree(record, record.layers, stop_token, needs_tables));
+  const auto tree = share_tree(record, record.layers, stop_token, needs_tables);
+  if (!tree && record.is_provisional()) {
+    if (!has_error(tree, ErrorCode::unavailable)) fills_.exclude_index(record);
+    return ignore_index(tree.error());
+  }
+  RACKPOOL_TRY(tree);
 
   report.begin_phase("record");
-  RACKPOOL_ASSIGN(record_hold, context_.catalog.add_record(record));
+  const auto record_hold = context_.catalog.add_record(record);
+  if (has_error(record_hold, ErrorCode::conflict) && record.is_provisional()) return std::nullopt;
+  RACKPOOL_TRY(record_hold);
+  if (!fills_.finish_pull(record)) return std::nullopt;
   // The other owners store a durable reference to the image next.
   if (record.owner != Owner::tag) RACKPOOL_TRY(context_.catalog.sync_records());
-  Image image{.reference = request.reference,
-              .resolved_digest = resolved->resolved_digest,
-              .manifest_digest = record.manifest_digest,
-              .config_digest = resolved->config_digest,
-              .is_checkpoint = resolved->is_checkpoint,
-              .layers = record.layers,
-              .chain_id = manifest_chain_id,
-              .runtime_config = std::move(resolved->runtime_config),
-              .uncached_page_count = provided.uncached_page_count,
-              .hold = std::make_shared<std::array<std::shared_ptr<const void>, 2>>(
-                  std::array<std::shared_ptr<const void>, 2>{tree, record_hold}),
-              .tree = tree};
-  for (const ImageLayer& layer : image.layers) {
+
+  image.layers = record.list_claimed_layers();
+  image.uncached_page_count = provided.uncached_page_count;
+  image.hold = std::make_shared<std::vector<std::shared_ptr<const void>>>(
+      std::initializer_list<std::shared_ptr<const void>>{*tree, *record_hold, *plan, chain_guard});
+  image.tree = *tree;
+  for (const ImageLayer& layer : record.layers) {
     image.size_bytes += layer.size_bytes;
     image.page_count += layer.page_count;
   }
@@ -159,7 +205,8 @@ Result<ProvidedLayers> Puller::provide_layers(const PullRequest& request, const 
   };
   const std::string key =
       make_name("layers", {record.tenant, record.reference.repository.to_string(),
-                           record.manifest_digest.to_hex(), record.keychain.serialize()});
+                           record.manifest_digest.to_hex(), record.keychain.serialize(),
+                           get_chain_id(record.layers).to_hex()});
   bool has_run = false;
   const SharedCallOptions options{.stop_token = stop_token, .on_wait = [&] {
                                     report_progress(describe_layers(record, LayerState::waiting));
@@ -182,7 +229,7 @@ Result<std::shared_ptr<const FileTree>> Puller::share_tree(const ImageRecord& re
                                                            const std::stop_token& stop_token,
                                                            bool needs_tables) {
   if (layers.empty()) return std::make_shared<const FileTree>();
-  needs_tables |= !context_.options.is_layer_mapped;
+  needs_tables |= !context_.options.is_layer_mapped || record.is_provisional();
   const std::string tree_key =
       (needs_tables ? make_tree_table_name : make_descriptor_table_name)(layers.back());
   const auto find_or_open = [&]() -> Result<std::shared_ptr<const FileTree>> {

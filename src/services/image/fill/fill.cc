@@ -1,0 +1,451 @@
+#include "services/image/fill/fill.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/base/checked_optional.h"
+#include "core/base/parallel.h"
+#include "core/base/units.h"
+#include "core/base/waiting.h"
+#include "services/image/fill/provisional_layer.h"
+#include "services/image/fill/rebuilt_layer.h"
+#include "services/image/pull/tree_provider.h"
+
+namespace rackpool::image {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Reads fetch their spans instead once the pack has made no progress for this long.
+constexpr Duration kPackStallTimeout = 1s;
+constexpr std::size_t kMaxMissFetchCount = 32;
+constexpr std::size_t kMaxRebuildCount = 4;
+// A read polls for its page, which any node may supply, at this share of its wait so far.
+constexpr int kPollIntervalDivisor = 16;
+constexpr Duration kMinPollInterval = 500us;
+constexpr Duration kMaxPollInterval = 50ms;
+constexpr Duration kFirstRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 3s;
+// Repeating a wrong password could lock the account.
+constexpr Duration kMaxDenialRetryDelay = 30s;
+
+Duration get_retry_delay(std::uint64_t failure_count, const Status& status) {
+  return std::min(
+      kFirstRetryDelay * (1 << std::min<std::uint64_t>(failure_count - 1, 16)),
+      has_error(status, ErrorCode::access_denied) ? kMaxDenialRetryDelay : kMaxRetryDelay);
+}
+
+void sleep_until_poll(TimePoint start_time, const std::stop_token& stop_token) {
+  const Duration wait_duration = std::chrono::steady_clock::now() - start_time;
+  sleep_unless_stopped(
+      std::clamp(wait_duration / kPollIntervalDivisor, kMinPollInterval, kMaxPollInterval),
+      stop_token);
+}
+
+bool is_denial(const Status& status) {
+  return has_error(status, ErrorCode::access_denied) || has_error(status, ErrorCode::not_found);
+}
+
+// Whether a pull would refuse the image with `status`, whatever its credentials are.
+bool is_invalid_image(const Status& status) {
+  return has_error(status, ErrorCode::corrupt) || has_error(status, ErrorCode::invalid_argument);
+}
+
+}  // namespace
+
+std::string make_fill_lock_name(const ImageRecord& record) {
+  return make_name("fill", {record.tenant, record.reference.repository.to_string(),
+                            record.get_claimed_chain_id().to_hex()});
+}
+
+void fill_layers(Context& context, const ImageRecord& record, PageFetcher& fetcher,
+                 std::span<const std::size_t> absent_indexes,
+                 const std::set<std::size_t>& rebuildable_indexes, PageFetcher::Spools* spools,
+                 const FetchControl& control) {
+  PageFetcher::Spools filled_spools;
+  std::vector<std::size_t> rebuilt_indexes;
+  for (const std::size_t index : absent_indexes) {
+    if (rebuildable_indexes.contains(index)) {
+      rebuilt_indexes.push_back(index);
+    } else if (spools != nullptr && fetcher.get_image().tables.contains(index)) {
+      filled_spools.try_emplace(index, context, record.layers[index].blob.size);
+    }
+  }
+  const auto fetch_and_rebuild = [&](const FetchControl& own_control) -> Status {
+    RACKPOOL_TRY(fetcher.fetch_layers(filled_spools, rebuilt_indexes, own_control));
+    std::erase_if(filled_spools, [](const auto& entry) { return entry.second.has_failed(); });
+    if (spools != nullptr) spools->swap(filled_spools);
+    return run_in_parallel(rebuilt_indexes.size(), kMaxRebuildCount, [&](std::size_t step) {
+      return rebuild_layer(context, record, record.layers[rebuilt_indexes[step]], fetcher,
+                           own_control);
+    });
+  };
+  const Status status =
+      run_with_stall_timeout(context.options.stall_timeout, control, fetch_and_rebuild);
+  if (!status && !control.stop_token.stop_requested()) {
+    spdlog::warn("downloading whole layers of {}, because its start index has failed: {:?}",
+                 record.reference.to_string(), status.error().describe());
+  }
+}
+
+bool is_index_rejected(Context& context, const ImageRecord& record, const Digest& index_digest) {
+  const std::string name = make_index_name("rejected", record, index_digest);
+  return context.pool.probe_page(make_shared_key(name), 0, {}).value_or(false);
+}
+
+Fill::Fill(Context& context, PageBuffer& page_buffer, MemoryBudget& memory_budget,
+           RecordPointer record, std::shared_ptr<const IndexedImage> image)
+    : context_(context),
+      page_buffer_(page_buffer),
+      memory_budget_(memory_budget),
+      record_(std::move(record)),
+      claimed_record_(*record_) {
+  claimed_record_.layers = record_->list_claimed_layers();
+  claimed_record_.start_index_digest.reset();
+  std::vector<std::string> names = list_table_names(claimed_record_.layers);
+  for (const ImageLayer& layer : claimed_record_.layers) {
+    names.insert(names.end(), {make_rebuilt_table_name(*record_, layer),
+                               make_layer_table_name(record_->layers[layer.index])});
+  }
+  table_hold_ = context_.tables.hold_tables(names, record_->tenant);
+  if (!image) return;
+  fetcher_ = std::make_shared<PageFetcher>(context_, page_buffer_, record_, std::move(image));
+  pack_deadline_ = std::chrono::steady_clock::now() + kPackStallTimeout;
+}
+
+std::shared_ptr<PageFetcher> Fill::get_fetcher() const {
+  const std::lock_guard lock(mutex_);
+  return fetcher_;
+}
+
+Status Fill::check_not_rejected() const {
+  const std::lock_guard lock(mutex_);
+  return verdict_ == Verdict::rejected ? status_ : Status{};
+}
+
+std::uint64_t Fill::get_missing_bytes() const {
+  const auto fetcher = get_fetcher();
+  return fetcher ? fetcher->get_receipts().get_missing_bytes() : 0;
+}
+
+void Fill::run_fill() {
+  const std::stop_token stop_token = stop_source_.get_token();
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  Status status;
+  for (std::uint64_t failure_count = 0;
+       verdict_ == Verdict::pending && !stop_token.stop_requested();) {
+    // The first such error may come from a damaged spool, so the next attempt has none.
+    const bool was_invalid = is_invalid_image(status);
+    status = catch_exceptions([&] {
+      const auto fetcher = was_invalid ? nullptr : prepare_fetcher();
+      return load_layers(fetcher.get()).and_then(std::bind_front(&Fill::compare_layers, this));
+    });
+    if (status || stop_token.stop_requested()) break;
+    if (was_invalid && is_invalid_image(status)) {
+      reject_index(status.error().describe());
+      break;
+    }
+    if (std::has_single_bit(++failure_count)) {
+      spdlog::warn("the fill of {} for tenant {:?} failed ({} failures so far): {:?}",
+                   record_->reference.to_string(), record_->tenant, failure_count,
+                   status.error().describe());
+    }
+    std::unique_lock lock(mutex_);
+    status_ = status;
+    clock_.wait_until(retry_requested_, lock, stop_token,
+                      clock_.get_time() + get_retry_delay(failure_count, status),
+                      [&] { return status_.has_value(); });
+  }
+  if (verdict_ == Verdict::confirmed) {
+    spdlog::info("filled and verified {} for tenant {:?} in {}", record_->reference.to_string(),
+                 record_->tenant, format_duration(std::chrono::steady_clock::now() - start_time));
+  }
+  // After an error, the store's maintenance repeats it.
+  std::ignore = resolve_records();
+
+  stop_source_.request_stop();
+  std::unique_lock lock(mutex_);
+  // Their destructors wait for the threads, which take the mutex.
+  const auto fetches = std::exchange(fetches_, {});
+  fetcher_.reset();
+  lock.unlock();
+}
+
+void Fill::retry_now() {
+  const std::lock_guard lock(mutex_);
+  if (verdict_ != Verdict::pending) return;
+  status_ = {};
+  for (auto& [group, fetch] : fetches_) fetch.retry_time = {};
+  retry_requested_.notify_all();
+}
+
+// Also reuses the tenant's earlier pages and loads the pack. Both are cheap to repeat.
+std::shared_ptr<PageFetcher> Fill::prepare_fetcher() {
+  std::shared_ptr<PageFetcher> fetcher = get_fetcher();
+  if (!fetcher && !record_->is_retired) {
+    std::vector<std::size_t> layer_indexes;
+    for (const ImageLayer& layer : record_->layers) {
+      if (layer.is_unverified) layer_indexes.push_back(layer.index);
+    }
+    const auto is_other = [&](const Digest& digest) {
+      return digest != record_->start_index_digest;
+    };
+    auto image = open_indexed_image(context_, {claimed_record_, layer_indexes, memory_budget_,
+                                               is_other, stop_source_.get_token()});
+    if (!image || image->tables.size() != layer_indexes.size()) return nullptr;
+    fetcher = std::make_shared<PageFetcher>(context_, page_buffer_, record_, std::move(image));
+    const std::lock_guard lock(mutex_);
+    fetcher_ = fetcher;
+  }
+  if (!fetcher) return nullptr;
+  rebuilt_layers_.merge(fetcher->reuse_pages(list_earlier_pages(context_, claimed_record_))
+                            .value_or(std::set<std::size_t>()));
+  load_pack(*fetcher);
+  return fetcher;
+}
+
+// Without the pack, reads fetch their spans.
+void Fill::load_pack(PageFetcher& fetcher) {
+  const auto renew_deadline = [&](Duration stall_duration) {
+    pack_deadline_ = std::chrono::steady_clock::now() + kPackStallTimeout - stall_duration;
+    return Status{};
+  };
+  const auto fetch_pack = [&](const std::function<void()>& report_progress) {
+    const auto on_progress = [&] {
+      report_progress();
+      record_progress();
+      std::ignore = renew_deadline({});
+    };
+    return run_with_stall_timeout(context_.options.stall_timeout,
+                                  {on_progress, stop_source_.get_token()},
+                                  std::bind_front(&PageFetcher::fetch_pack, &fetcher));
+  };
+  // The waiters of a complete pack need not take the lock one after another.
+  const std::string name =
+      make_index_name("pack", *record_, get_checked(record_->start_index_digest));
+  const auto is_loaded = [&] { return context_.pool.probe_page(make_shared_key(name), 0, {}); };
+  const auto load = [&](const std::function<void()>& report_progress) -> Status {
+    RACKPOOL_TRY(fetch_pack(report_progress));
+    return context_.pool.insert_page(make_shared_key(name), to_bytes("1")).map([](bool) {});
+  };
+  const Status status =
+      context_.pool.run_single_flight({.name = name,
+                                       .is_loaded = is_loaded,
+                                       .load = load,
+                                       .stall_timeout = context_.options.stall_timeout,
+                                       .stop_token = stop_source_.get_token(),
+                                       .on_wait = renew_deadline,
+                                       .has_partial_results = true,
+                                       .on_holder_progress = [&] { record_progress(); }});
+  pack_deadline_ = TimePoint::min();
+  if (!status && !stop_source_.get_token().stop_requested()) {
+    spdlog::warn("cannot load the start pack of {}: {:?}", record_->reference.to_string(),
+                 status.error().describe());
+  }
+}
+
+Result<std::vector<ImageLayer>> Fill::load_layers(PageFetcher* fetcher) {
+  const std::stop_token stop_token = stop_source_.get_token();
+  std::vector<std::size_t> absent_indexes;
+  const auto is_loaded = [&]() -> Result<bool> {
+    claimed_record_.keychain = find_current_source(context_.catalog, record_, 0).record->keychain;
+    RACKPOOL_ASSIGN(
+        indexes, find_absent_layers(context_, claimed_record_, /*is_for_start=*/true, stop_token));
+    absent_indexes = std::move(indexes);
+    return absent_indexes.empty();
+  };
+  std::optional<std::vector<ImageLayer>> layers;
+  PageFetcher::Spools spools;
+  const auto load = [&](const std::function<void()>& report_progress) -> Status {
+    const FetchControl control{[&] { report_progress(), record_progress(); }, stop_token};
+    if (fetcher != nullptr) {
+      fill_layers(context_, claimed_record_, *fetcher, absent_indexes, rebuilt_layers_, &spools,
+                  control);
+      RACKPOOL_TRY(is_loaded());
+    }
+    RACKPOOL_ASSIGN(provided_layers, provide_layers(spools, control));
+    spools.clear();
+    // The next start on any node then finds the verified tree too.
+    std::ignore = open_tree(context_, claimed_record_, provided_layers, stop_token);
+    layers = std::move(provided_layers);
+    return {};
+  };
+  RACKPOOL_TRY(context_.pool.run_single_flight({.name = make_fill_lock_name(*record_),
+                                                .is_loaded = is_loaded,
+                                                .load = load,
+                                                .stall_timeout = context_.options.stall_timeout,
+                                                .stop_token = stop_token,
+                                                .on_holder_progress = [&] { record_progress(); }}));
+  if (layers) return std::move(*layers);
+  return provide_layers(spools, {[&] { record_progress(); }, stop_token});
+}
+
+Result<std::vector<ImageLayer>> Fill::provide_layers(PageFetcher::Spools& spools,
+                                                     const FetchControl& control) {
+  std::uint64_t fetched_bytes = 0;
+  const auto report_progress = [&](std::span<const LayerProgress> layers) {
+    std::uint64_t total_bytes = 0;
+    for (const LayerProgress& layer : layers) total_bytes += layer.fetched_bytes;
+    if (std::exchange(fetched_bytes, total_bytes) != total_bytes) control.report_progress();
+  };
+  Result<ProvidedLayers> provided;
+  const auto attempt = [&](const registry::Keychain& keychain) {
+    claimed_record_.keychain = keychain;
+    LayerProvider provider(context_, claimed_record_, control.stop_token, /*is_for_start=*/true);
+    for (const auto& [layer_index, spool] : spools) {
+      provider.add_blob_copy(record_->layers[layer_index].blob.digest,
+                             std::bind_front(&BlobSpool::stream_blob, &spool));
+    }
+    provided = provider.provide_layers(report_progress);
+    return provided.map([](const ProvidedLayers&) {});
+  };
+  std::atomic<bool> needs_helper{false};
+  RACKPOOL_TRY(find_current_source(context_.catalog, record_, 0)
+                   .try_credentials(context_.client, needs_helper, attempt, control.stop_token));
+  return provided.map([](const ProvidedLayers& value) { return value.layers; });
+}
+
+Status Fill::compare_layers(const std::vector<ImageLayer>& verified_layers) {
+  ImageRecord verified_record = claimed_record_;
+  verified_record.layers = verified_layers;
+  std::string mismatch;
+  for (const ImageLayer& layer : record_->layers) {
+    if (!layer.is_unverified) continue;
+    RACKPOOL_ASSIGN(opened,
+                    open_pulled_layer(context_, verified_record, verified_layers[layer.index],
+                                      stop_source_.get_token()));
+    if (compute_provisional_id(*record_, opened.table) != layer.diff_id)
+      mismatch = "layer " + layer.blob.digest.to_string() + " has other files than it states";
+  }
+  publish_latest_layers(context_, verified_record);
+  std::unique_lock lock(mutex_);
+  verified_layers_ = verified_layers;
+  lock.unlock();
+  if (mismatch.empty()) {
+    verdict_ = Verdict::confirmed;
+  } else {
+    reject_index(mismatch);
+  }
+  return {};
+}
+
+void Fill::reject_index(const std::string& cause) {
+  const Digest& index_digest = get_checked(record_->start_index_digest);
+  const std::string message = concatenate("the start index ", index_digest.to_string(), " of ",
+                                          record_->reference.to_string(), " is rejected: ", cause);
+  spdlog::error("killing the containers of tenant {:?}, because {:?}", record_->tenant, message);
+  std::ignore = context_.pool.insert_page(
+      make_shared_key(make_index_name("rejected", *record_, index_digest)), to_bytes("1"));
+  ++context_.rejected_index_count;
+  const std::lock_guard lock(mutex_);
+  status_ = make_error(ErrorCode::corrupt, message);
+  verdict_ = Verdict::rejected;
+}
+
+Status Fill::resolve_records() {
+  const Verdict verdict = verdict_;
+  if (verdict == Verdict::pending) return {};
+  std::unique_lock lock(mutex_);
+  const auto layers = verified_layers_;
+  lock.unlock();
+  RACKPOOL_TRY(context_.catalog.resolve_provisional_chain(
+      record_->tenant, get_chain_id(record_->layers), layers, verdict == Verdict::confirmed));
+  if (!is_resolved_.exchange(true) && verdict == Verdict::confirmed)
+    ++context_.confirmed_index_count;
+  lock.lock();
+  table_hold_.reset();
+  return {};
+}
+
+bool Fill::is_pack_arriving() const {
+  return std::chrono::steady_clock::now() < pack_deadline_.load();
+}
+
+void Fill::wait_for_pack(const std::stop_token& stop_token) const {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  while (is_pack_arriving() && !stop_token.stop_requested())
+    sleep_until_poll(start_time, stop_token);
+}
+
+bool Fill::may_read_page(const PageSlice& slice) {
+  if (const Verdict verdict = verdict_; verdict != Verdict::pending)
+    return verdict == Verdict::confirmed;
+  const auto fetcher = get_fetcher();
+  return fetcher && fetcher->get_receipts().check_supplied({slice.layer_index, slice.page_index});
+}
+
+Result<bool> Fill::read_page(const PageSlice& slice, TimePoint arrival_time,
+                             const std::function<bool()>& is_needed) {
+  const std::stop_token stop_token = context_.stop_source.get_token();
+  const PageId page{slice.layer_index, slice.page_index};
+  PauseHistory pauses;
+  pauses.skip_idle_period(clock_.get_time());
+  for (const TimePoint start_time = std::chrono::steady_clock::now();;
+       sleep_until_poll(start_time, stop_token)) {
+    RACKPOOL_TRY(check_not_stopped(stop_token));
+    RACKPOOL_TRY(check_not_rejected());
+    if (verdict_ == Verdict::confirmed && is_resolved_) return false;
+    if (is_needed && !is_needed())
+      return make_error(ErrorCode::not_found, "the image has been removed");
+    Status status;
+    if (const auto fetcher = get_fetcher()) {
+      RACKPOOL_ASSIGN(is_read, fetcher->read_page(page, slice.offset, slice.output));
+      if (is_read) return true;
+      status = advance_fetch(fetcher, page);
+    } else if (verdict_ == Verdict::confirmed) {
+      RACKPOOL_ASSIGN(is_read, context_.pool.probe_page(make_content_key(slice.page.digest),
+                                                        slice.offset, slice.output));
+      if (is_read) return true;
+    }
+
+    // A fetch can fail because of the index alone, and the fill then brings the page.
+    const std::lock_guard lock(mutex_);
+    if (is_denial(status_) && (is_denial(status) || !fetcher_))
+      return tl::unexpected(status_.error());
+    const TimePoint now = clock_.get_time();
+    pauses.record_poll(now);
+    const TimePoint wait_start_time = std::max(arrival_time, progress_time_.load());
+    if (read_timeout_.has_expired(wait_start_time, pauses.sum_pauses_since(wait_start_time), now)) {
+      read_timeout_.record_expiry(now);
+      RACKPOOL_TRY(status);
+      return make_error(ErrorCode::io_error,
+                        record_->reference.repository.to_string() + " does not respond");
+    }
+  }
+}
+
+Status Fill::advance_fetch(const std::shared_ptr<PageFetcher>& fetcher, PageId page) {
+  PageReceipts& receipts = fetcher->get_receipts();
+  const PageReceipts::Group* const group = receipts.find_span_group(page);
+  if (group == nullptr || (!receipts.is_supplied(page) &&
+                           receipts.find_pack_group(page) != nullptr && is_pack_arriving())) {
+    return {};
+  }
+  const std::lock_guard lock(mutex_);
+  if (!fetcher_) return {};
+  GroupFetch& fetch = fetches_[group];
+  if (fetch.result.valid()) {
+    if (fetch.result.wait_for(0s) != std::future_status::ready) return fetch.status;
+    fetch.status = fetch.result.get();
+    fetch.has_succeeded |= fetch.status.has_value();
+    fetch.failure_count = fetch.status ? 0 : fetch.failure_count + 1;
+    if (!fetch.status)
+      fetch.retry_time = clock_.get_time() + get_retry_delay(fetch.failure_count, fetch.status);
+    // The page may have arrived since the caller's lookup.
+    return fetch.status;
+  }
+  if (clock_.get_time() < fetch.retry_time || running_fetch_count_ == kMaxMissFetchCount)
+    return fetch.status;
+  const auto fetch_group = [this, fetcher, page, is_repeated = fetch.has_succeeded] {
+    Status status = catch_exceptions(
+        [&] { return fetcher->fetch_group(page, is_repeated, {[] {}, stop_source_.get_token()}); });
+    const std::lock_guard end_lock(mutex_);
+    --running_fetch_count_;
+    return status;
+  };
+  // At the thread limit, the read tries again at its next poll.
+  if (catch_exceptions([&] { fetch.result = std::async(std::launch::async, fetch_group); }))
+    ++running_fetch_count_;
+  return fetch.status;
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,124 @@
+// Bringing the rest of a lazily started image into the pool, and verifying its index.
+//
+//   start pack -> all other pages, in parallel -> an ordinary load of each layer -> comparison
+//
+// One node of the rack runs each of the first three steps, and another takes over if it stalls or
+// fails. Every node compares the tables itself, so no verdict can be lost. Meanwhile a read fetches
+// the span of a page that has not arrived.
+#pragma once
+
+#include <future>
+
+#include "services/image/fill/page_fetcher.h"
+#include "services/support/retry_timeout.h"
+
+namespace rackpool::image {
+
+// Names the lock under which one node downloads the absent layers of an indexed image.
+[[nodiscard]] std::string make_fill_lock_name(const ImageRecord& record);
+
+// Fetches the pages of the layers `absent_indexes` of `record`, and rebuilds those that are in
+// `rebuildable_indexes`. It skips the others if `spools` is null, and otherwise adds their complete
+// blobs to it. It only logs an error, because an ordinary load follows.
+void fill_layers(Context& context, const ImageRecord& record, PageFetcher& fetcher,
+                 std::span<const std::size_t> absent_indexes,
+                 const std::set<std::size_t>& rebuildable_indexes, PageFetcher::Spools* spools,
+                 const FetchControl& control);
+
+// Whether a node has found that the index `index_digest` misstates the image of `record`.
+[[nodiscard]] bool is_index_rejected(Context& context, const ImageRecord& record,
+                                     const Digest& index_digest);
+
+// Of one tenant's provisional chain on this node. Thread-safe.
+class Fill {
+ public:
+  enum class Verdict { pending, confirmed, rejected };
+
+  // `record` is provisional. If `image` is null, as after a restart, the fill opens it again. The
+  // references must outlive the fill.
+  Fill(Context& context, PageBuffer& page_buffer, MemoryBudget& memory_budget, RecordPointer record,
+       std::shared_ptr<const IndexedImage> image);
+
+  [[nodiscard]] const RecordPointer& get_record() const { return record_; }
+  [[nodiscard]] Verdict get_verdict() const { return verdict_; }
+  // Fails with `corrupt`, and the cause, if the index is rejected.
+  [[nodiscard]] Status check_not_rejected() const;
+  [[nodiscard]] std::uint64_t get_missing_bytes() const;
+
+  // Returns once there is a verdict, or after `request_stop`. One thread calls it at a time.
+  void run_fill();
+  void request_stop() { stop_source_.request_stop(); }
+  // Ends the delays after failures, because the tenant may have other credentials.
+  void retry_now();
+  // Applies the verdict, if there is one, to the records of the chain. Idempotent.
+  [[nodiscard]] Status resolve_records();
+  // Returns once no read waits for the start pack, or after a request on `stop_token`.
+  void wait_for_pack(const std::stop_token& stop_token) const;
+
+  // Whether the tenant may read the pool's copy of the page now. It never waits.
+  [[nodiscard]] bool may_read_page(const PageSlice& slice);
+  // Fills the output of `slice`, which is in an unverified layer. Returns false instead if the
+  // layer has been verified, so that a refetch can serve it. The parameters are as for Chain::read.
+  [[nodiscard]] Result<bool> read_page(const PageSlice& slice, TimePoint arrival_time,
+                                       const std::function<bool()>& is_needed);
+
+ private:
+  // Of the misses in one span group.
+  struct GroupFetch {
+    std::future<Status> result;
+    // Of the latest fetch that has ended.
+    Status status;
+    bool has_succeeded = false;
+    std::uint64_t failure_count = 0;
+    TimePoint retry_time;
+  };
+
+  [[nodiscard]] std::shared_ptr<PageFetcher> get_fetcher() const;
+  [[nodiscard]] std::shared_ptr<PageFetcher> prepare_fetcher();
+  void load_pack(PageFetcher& fetcher);
+  // Returns the image's verified layers. With a null `fetcher`, it loads them as a pull does.
+  [[nodiscard]] Result<std::vector<ImageLayer>> load_layers(PageFetcher* fetcher);
+  [[nodiscard]] Result<std::vector<ImageLayer>> provide_layers(PageFetcher::Spools& spools,
+                                                               const FetchControl& control);
+  // Sets the verdict, unless it fails.
+  [[nodiscard]] Status compare_layers(const std::vector<ImageLayer>& verified_layers);
+  void reject_index(const std::string& cause);
+  // Starts a fetch of the page unless one is running or due later. Returns the latest one's result.
+  [[nodiscard]] Status advance_fetch(const std::shared_ptr<PageFetcher>& fetcher, PageId page);
+  [[nodiscard]] bool is_pack_arriving() const;
+  void record_progress() { progress_time_ = clock_.get_time(); }
+
+  Context& context_;
+  Clock& clock_ = *context_.options.refetch_clock;
+  PageBuffer& page_buffer_;
+  MemoryBudget& memory_budget_;
+  const RecordPointer record_;
+  // `record_` with the manifest's layers.
+  ImageRecord claimed_record_;
+  CombinedStopSource stop_source_{context_.stop_source.get_token(), {}};
+  RetryTimeout read_timeout_{context_.options.retry_timeout};
+  std::atomic<Verdict> verdict_{Verdict::pending};
+  // Whether `resolve_records` has succeeded since the verdict.
+  std::atomic<bool> is_resolved_{false};
+  // When any node has last received bytes for the fill.
+  std::atomic<TimePoint> progress_time_{TimePoint::min()};
+  // Reads of the pack's pages wait for the pack until this time, which its progress renews.
+  std::atomic<TimePoint> pack_deadline_{TimePoint::min()};
+  // Only `run_fill` uses it.
+  std::set<std::size_t> rebuilt_layers_;
+
+  // Guards the members below.
+  mutable std::mutex mutex_;
+  // Keeps the tables on disk until the records name them.
+  std::shared_ptr<const void> table_hold_;
+  // Null without the index, and after the verdict.
+  std::shared_ptr<PageFetcher> fetcher_;
+  std::optional<std::vector<ImageLayer>> verified_layers_;
+  // The cause of a rejection, or else the error of the latest attempt.
+  Status status_;
+  std::condition_variable_any retry_requested_;
+  std::size_t running_fetch_count_ = 0;
+  std::map<const PageReceipts::Group*, GroupFetch> fetches_;
+};
+
+}  // namespace rackpool::image

@@ -1,0 +1,381 @@
+#include "services/image/fill/page_fetcher.h"
+
+#include <future>
+
+#include "core/base/parallel.h"
+
+namespace rackpool::image {
+namespace {
+
+// At 50 ms and 80 MB/s for each, this many connections fill a link of 1.25 GB/s.
+constexpr unsigned kMaxConnectionCount = 32;
+// Each connection's thread also decodes, so more of them would slow the container down.
+constexpr unsigned kConnectionsPerCore = 4;
+// Small, so that the pages of the pack arrive about in the order of their use.
+constexpr std::uint64_t kPackRequestBytes = 2 << 20;
+constexpr std::uint64_t kMinRunBytes = 1 << 20;
+constexpr std::uint64_t kMaxRunBytes = 8 << 20;
+// Added to the estimate of where a page ends in the blob. A short request costs a round trip.
+constexpr std::uint64_t kEstimateMarginBytes = 16 << 10;
+// A layer is rebuilt if that downloads at most this share of its blob. A full download has the
+// advantage that its proof serves other tenants and repositories.
+constexpr double kMaxRebuildShare = 0.75;
+
+// Runs the steps on one connection each. The first failure cancels the others, and is returned.
+Status run_downloads(std::size_t step_count, const FetchControl& control,
+                     const std::function<Status(std::size_t, const FetchControl&)>& run_step) {
+  CombinedStopSource stop_source(control.stop_token, {});
+  const FetchControl step_control{control.report_progress, stop_source.get_token()};
+  std::atomic_flag has_failed;
+  const unsigned thread_count =
+      std::clamp(kConnectionsPerCore * std::thread::hardware_concurrency(), kConnectionsPerCore,
+                 kMaxConnectionCount);
+  return run_in_parallel(step_count, thread_count, [&](std::size_t step) {
+    Status status = check_not_stopped(step_control.stop_token).and_then([&] {
+      return run_step(step, step_control);
+    });
+    if (status || has_failed.test_and_set()) return Status{};
+    stop_source.request_stop();
+    return status;
+  });
+}
+
+std::uint64_t get_blob_offset(const SpanReader& reader, std::size_t span_index) {
+  return reader.get_span_start(span_index).blob_bit_offset / 8;
+}
+
+// Returns a blob offset up to which the decoder probably needs input to reach `stream_offset`.
+std::uint64_t estimate_blob_end(const SpanReader& reader, std::uint64_t stream_offset) {
+  const std::size_t span_index = reader.find_span_at(stream_offset - 1);
+  const double share = 1.0 * (stream_offset - reader.get_span_start(span_index).stream_offset) /
+                       reader.get_span_bytes(span_index);
+  const std::uint64_t begin = get_blob_offset(reader, span_index);
+  const std::uint64_t size = get_blob_offset(reader, span_index + 1) - begin;
+  const auto estimate = static_cast<std::uint64_t>(1.25 * share * size) + kEstimateMarginBytes;
+  // The decoder reads a few bytes ahead of its output.
+  return begin + std::min(estimate, size + 64);
+}
+
+}  // namespace
+
+LayerSource find_current_source(const Catalog& catalog, const RecordPointer& record,
+                                std::size_t layer_index) {
+  // The catalog gives all of a tenant's records of a repository its latest credentials.
+  RecordPointer current = catalog.find_record(record->tenant, get_chain_id(record->layers));
+  if (!current || current->reference.repository != record->reference.repository) current = record;
+  return {current, &current->layers.at(layer_index), catalog.find_latest_of_registry(*current),
+          current->retained_credentials};
+}
+
+PageFetcher::PageFetcher(Context& context, PageBuffer& page_buffer, RecordPointer record,
+                         std::shared_ptr<const IndexedImage> image)
+    : context_(context),
+      page_buffer_(page_buffer),
+      record_(std::move(record)),
+      image_(std::move(image)) {
+  if (receipts_.get_missing_bytes() > context_.pool.get_properties().capacity_bytes / 2)
+    use_age_ = kUnreadImageUseAge;
+}
+
+const PageRecord& PageFetcher::get_page(PageId page) const {
+  return image_->tables.at(page.layer_index).table.shared.pages[page.page_index];
+}
+
+Result<std::set<std::size_t>> PageFetcher::reuse_pages(const DigestSet& tenant_pages) {
+  std::set<std::size_t> rebuilt_layers;
+  if (tenant_pages.empty()) return rebuilt_layers;
+  for (const auto& [layer_index, table] : image_->tables) {
+    std::vector<std::uint32_t> page_indexes;
+    std::vector<PageRecord> pages;
+    for (const std::uint32_t page_index : table.ordered_pages) {
+      const PageRecord& page = table.table.shared.pages[page_index];
+      if (!tenant_pages.contains(page.digest)) continue;
+      page_indexes.push_back(page_index);
+      pages.push_back(page);
+    }
+    RACKPOOL_ASSIGN(is_resident, context_.pool.find_resident_pages(pages));
+    for (std::size_t index = 0; index < pages.size(); ++index) {
+      if (!is_resident[index]) continue;
+      protect_page(pages[index]);
+      receipts_.record_page({layer_index, page_indexes[index]});
+    }
+    std::uint64_t download_bytes = 0;
+    for (const PageRun& run : plan_missing_runs(layer_index)) {
+      download_bytes +=
+          run.blob_end - get_blob_offset(table.reader, table.reader.find_span_at(run.range.begin));
+    }
+    if (download_bytes <= kMaxRebuildShare * table.table.summary.blob_bytes)
+      rebuilt_layers.insert(layer_index);
+  }
+  return rebuilt_layers;
+}
+
+Result<bool> PageFetcher::read_page(PageId page, std::uint32_t offset, MutableBytes output) {
+  const PageRecord& record = get_page(page);
+  if (!is_range_inside(offset, output.size(), record.size))
+    return make_error(ErrorCode::corrupt, concatenate("a read exceeds page ", page.page_index));
+  if (receipts_.check_supplied(page)) {
+    RACKPOOL_ASSIGN(is_pooled,
+                    context_.pool.probe_page(make_content_key(record.digest), offset, output));
+    if (is_pooled) return true;
+    if (const auto bytes = page_buffer_.find_page(record.digest); bytes.size() == record.size) {
+      std::copy_n(bytes.begin() + offset, output.size(), output.begin());
+      return true;
+    }
+  }
+  if (receipts_.find_span_group(page) != nullptr) return false;
+  // Every tenant has the zeros of a hole.
+  const std::vector<std::byte> zeros(record.size);
+  if (registry::compute_digest(zeros) != record.digest) return false;
+  RACKPOOL_TRY(store_page(page, /*is_repeated=*/false, zeros));
+  std::ranges::fill(output, std::byte{0});
+  return true;
+}
+
+Status PageFetcher::store_page(PageId page, bool is_repeated, Bytes bytes) {
+  const PageRecord& record = get_page(page);
+  RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(make_content_key(record.digest), bytes));
+  if (!is_stored || is_repeated) page_buffer_.add_page(record.digest, bytes);
+  if (is_stored) protect_page(record);
+  receipts_.record_page(page);
+  return {};
+}
+
+// Until the protector has the chain, the fill would count as a scan and evict its own pages.
+void PageFetcher::protect_page(const PageRecord& page) {
+  if (DigestHash()(page.digest) % kProtectionSamplePeriod != 0) return;
+  const std::uint64_t quota_bytes = context_.get_protected_quota_bytes();
+  if (quota_bytes != 0 && (protected_bytes_ += page.size * kProtectionSamplePeriod) > quota_bytes)
+    return;
+  std::ignore = context_.pool.protect_pages(std::array{make_content_key(page.digest)},
+                                            context_.options.protection_interval, use_age_);
+}
+
+Status PageFetcher::fetch_range(const registry::Descriptor& blob, registry::ByteRange range,
+                                const registry::BlobSink& sink, const FetchControl& control) {
+  // An attempt with other credentials continues after the bytes that the sink has.
+  const auto forward_bytes = [&](Bytes bytes) {
+    control.report_progress();
+    range = {range.offset + bytes.size(), range.length - bytes.size()};
+    return sink(bytes);
+  };
+  const auto attempt = [&](const registry::Keychain& keychain) {
+    return context_.client.stream_blob_range(record_->reference.repository, keychain, blob, range,
+                                             forward_bytes, control.stop_token,
+                                             /*retries_mirrors=*/false);
+  };
+  return find_current_source(context_.catalog, record_, image_->tables.begin()->first)
+      .try_credentials(context_.client, needs_helper_, attempt, control.stop_token);
+}
+
+Result<std::string> PageFetcher::fetch_bytes(const registry::Descriptor& blob,
+                                             registry::ByteRange range,
+                                             const FetchControl& control) {
+  MemoryBudget::Charge charge(context_.refetch_memory_budget, record_->tenant);
+  RACKPOOL_TRY(charge.charge_memory(range.length));
+  std::string text;
+  const auto append_bytes = [&](Bytes bytes) {
+    text.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    return Status{};
+  };
+  RACKPOOL_TRY(fetch_range(blob, range, append_bytes, control));
+  return text;
+}
+
+Status PageFetcher::fetch_pack(const FetchControl& control) {
+  receipts_.read_all_receipts();
+  const auto is_needed = [&](const PackFrame& frame) {
+    const auto table = image_->tables.find(frame.layer_index);
+    return table != image_->tables.end() &&
+           std::ranges::any_of(frame.page_indexes, [&](std::uint32_t page_index) {
+             return page_index < table->second.table.shared.pages.size() &&
+                    !receipts_.is_supplied({frame.layer_index, page_index});
+           });
+  };
+  std::vector<std::span<const PackFrame>> requests;
+  for (const PackFrame& frame : image_->index.pack_frames) {
+    if (!is_needed(frame)) continue;
+    if (requests.empty() || &requests.back().back() + 1 != &frame ||
+        frame.range.offset - requests.back().front().range.offset >= kPackRequestBytes) {
+      requests.emplace_back(&frame, 0);
+    }
+    requests.back() = {requests.back().data(), requests.back().size() + 1};
+  }
+  return run_downloads(requests.size(), control, [&](std::size_t step, const FetchControl& own) {
+    return fetch_frames(requests[step], own);
+  });
+}
+
+Status PageFetcher::fetch_frames(std::span<const PackFrame> frames, const FetchControl& control) {
+  const std::uint64_t offset = frames.front().range.offset;
+  const std::uint64_t length = frames.back().range.offset + frames.back().range.length - offset;
+  std::vector<std::byte> frame_bytes;
+  const auto decode_frames = [&](Bytes bytes) -> Status {
+    while (!bytes.empty()) {
+      const PackFrame& frame = frames.front();
+      const Bytes part =
+          bytes.first(std::min(bytes.size(), frame.range.length - frame_bytes.size()));
+      frame_bytes.insert(frame_bytes.end(), part.begin(), part.end());
+      bytes = bytes.subspan(part.size());
+      if (frame_bytes.size() < frame.range.length) break;
+      RACKPOOL_TRY(decode_pack_frame(
+          frame, frame_bytes, image_->tables.at(frame.layer_index).table.shared.pages,
+          [&](std::uint32_t page_index, Bytes page) {
+            return store_page({frame.layer_index, page_index}, /*is_repeated=*/false, page);
+          }));
+      frame_bytes.clear();
+      frames = frames.subspan(1);
+    }
+    return {};
+  };
+  return fetch_range(image_->index.statement.pack, {offset, length}, decode_frames, control);
+}
+
+PageFetcher::PageRun PageFetcher::plan_run(std::size_t layer_index,
+                                           std::span<const std::uint32_t> pages) const {
+  const SpanReader& reader = image_->tables.at(layer_index).reader;
+  std::uint64_t stream_end = 0;
+  for (const std::uint32_t page_index : pages)
+    stream_end = std::max(stream_end, reader.get_page_range(page_index).end);
+  return {
+      layer_index,
+      {reader.get_page_range(pages.front()).begin, reader.get_page_range(pages.back()).begin + 1},
+      estimate_blob_end(reader, stream_end)};
+}
+
+std::vector<PageFetcher::PageRun> PageFetcher::plan_missing_runs(std::size_t layer_index) const {
+  const IndexTable& table = image_->tables.at(layer_index);
+  std::vector<PageRun> runs;
+  std::uint64_t run_offset = 0;
+  for (const std::uint32_t& page_index : table.ordered_pages) {
+    if (receipts_.is_supplied({layer_index, page_index})) continue;
+    const PageRun run = plan_run(layer_index, {&page_index, 1});
+    const std::uint64_t offset =
+        get_blob_offset(table.reader, table.reader.find_span_at(run.range.begin));
+    // A gap of the margin's size costs about as much as the next run's window.
+    if (runs.empty() || offset > runs.back().blob_end + kEstimateMarginBytes ||
+        offset - run_offset > kMaxRunBytes) {
+      runs.push_back(run);
+      run_offset = offset;
+    }
+    runs.back().range.end = run.range.end;
+    runs.back().blob_end = std::max(runs.back().blob_end, run.blob_end);
+  }
+  return runs;
+}
+
+std::vector<PageFetcher::PageRun> PageFetcher::plan_blob_runs(std::size_t layer_index,
+                                                              BlobSpool& spool,
+                                                              std::uint64_t run_bytes) const {
+  const IndexTable& table = image_->tables.at(layer_index);
+  const SpanReader& reader = table.reader;
+  const auto get_page_offset = [&](std::uint32_t index) {
+    return reader.get_page_range(index).begin;
+  };
+  std::vector<PageRun> runs;
+  std::span<const std::uint32_t> pages = table.ordered_pages;
+  for (std::size_t first = 0, end = 1; end <= reader.get_span_count(); ++end) {
+    const std::uint64_t blob_end = get_blob_offset(reader, end);
+    if (blob_end - get_blob_offset(reader, first) < run_bytes && end < reader.get_span_count())
+      continue;
+    const StreamRange range{reader.get_span_start(std::exchange(first, end)).stream_offset,
+                            reader.get_span_start(end).stream_offset};
+    const std::size_t page_count =
+        std::ranges::lower_bound(pages, range.end, {}, get_page_offset) - pages.begin();
+    const std::uint64_t page_end =
+        page_count == 0 ? 0 : plan_run(layer_index, pages.first(page_count)).blob_end;
+    runs.push_back({layer_index, range, std::max(blob_end, page_end), &spool});
+    pages = pages.subspan(page_count);
+  }
+  return runs;
+}
+
+Status PageFetcher::fetch_group(PageId page, bool is_repeated, const FetchControl& control) {
+  PageReceipts::Group* const group = receipts_.find_span_group(page);
+  PageRun run = plan_run(page.layer_index, group->page_indexes);
+  run.is_repeated = is_repeated;
+  const auto fetch = [&](const std::function<void()>& report_progress) {
+    const auto report_both = [&] {
+      report_progress();
+      control.report_progress();
+    };
+    ++context_.index_miss_count;
+    return fetch_run(run, {report_both, control.stop_token});
+  };
+  return context_.pool.run_single_flight(
+      {.name = group->name,
+       .is_loaded = [&] { return !is_repeated && receipts_.read_receipts({&group, 1}); },
+       .load = fetch,
+       .stall_timeout = context_.options.stall_timeout,
+       .stop_token = control.stop_token});
+}
+
+Status PageFetcher::fetch_layers(Spools& spools, std::span<const std::size_t> rebuilt_layers,
+                                 const FetchControl& control) {
+  receipts_.read_all_receipts();
+  std::uint64_t blob_bytes = 0;
+  for (const auto& [layer_index, spool] : spools)
+    blob_bytes += record_->layers[layer_index].blob.size;
+  // With several runs for each connection, all of them end at about the same time.
+  const std::uint64_t run_bytes =
+      std::clamp(blob_bytes / (4 * kMaxConnectionCount), kMinRunBytes, kMaxRunBytes);
+  std::vector<PageRun> runs;
+  for (const std::size_t layer_index : rebuilt_layers)
+    std::ranges::copy(plan_missing_runs(layer_index), std::back_inserter(runs));
+  for (auto& [layer_index, spool] : spools)
+    std::ranges::copy(plan_blob_runs(layer_index, spool, run_bytes), std::back_inserter(runs));
+  return run_downloads(runs.size(), control, [&](std::size_t step, const FetchControl& own) {
+    return fetch_run(runs[step], own);
+  });
+}
+
+Status PageFetcher::fetch_run(const PageRun& run, const FetchControl& control) {
+  const SpanReader& reader = image_->tables.at(run.layer_index).reader;
+  const registry::Descriptor& blob = record_->layers[run.layer_index].blob;
+  const std::vector<registry::ByteRange>& windows = image_->index.layers[run.layer_index].windows;
+  const std::size_t span_index = reader.find_span_at(run.range.begin);
+
+  // The window and the span are requested at the same time.
+  CombinedStopSource window_stop_source(control.stop_token, {});
+  std::future<Result<std::string>> window_frame;
+  if (span_index > 0 && span_index <= windows.size()) {
+    window_frame = std::async([&] {
+      return fetch_bytes(image_->index.statement.windows, windows[span_index - 1],
+                         {control.report_progress, window_stop_source.get_token()});
+    });
+  }
+  const auto window = std::make_unique_for_overwrite<Window>();
+  const auto get_window = [&]() -> Result<Bytes> {
+    if (!window_frame.valid()) return Bytes();
+    RACKPOOL_ASSIGN(frame, window_frame.get());
+    return decode_window(to_bytes(frame), *window).map([&] { return Bytes(*window); });
+  };
+
+  std::uint64_t blob_offset = get_blob_offset(reader, span_index);
+  const auto fetch_blob_range = [&](registry::ByteRange range, const registry::BlobSink& sink) {
+    const auto spool_and_forward = [&](Bytes bytes) {
+      if (run.spool != nullptr) run.spool->write_bytes(blob_offset, bytes);
+      blob_offset += bytes.size();
+      return sink(bytes);
+    };
+    return fetch_range(blob, range, spool_and_forward, control);
+  };
+  MemoryBudget::Charge charge(context_.refetch_memory_budget, record_->tenant);
+  const Status status = reader.read_pages(
+      {run.range, run.blob_end, get_window}, fetch_blob_range,
+      [&](std::uint32_t page_index, Bytes page) {
+        return store_page({run.layer_index, page_index}, run.is_repeated, page);
+      },
+      [&](std::uint64_t size) {
+        return check_not_stopped(control.stop_token).and_then([&] {
+          return charge.charge_memory(size);
+        });
+      });
+  window_stop_source.request_stop();
+  // The reader requests nothing for a run without pages.
+  const std::uint64_t blob_end = std::min(run.blob_end, blob.size);
+  if (!status || run.spool == nullptr || blob_offset >= blob_end) return status;
+  return fetch_blob_range({blob_offset, blob_end - blob_offset}, [](Bytes) { return Status{}; });
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,34 @@
+// The identity of a layer that only a start index describes (journal/decisions/lazy-starts.md).
+//
+// Invariant: an unverified layer is a different layer than the one that it claims to be. Its
+// ImageLayer::diff_id is a provisional id, which hashes the tenant, the repository, the index and
+// the contents that the index states. Chain ids, tables, mounts, leases and holders all derive from
+// diffIDs, so a provisional layer shares none of them with another tenant or another image.
+//
+// Only the pages are shared, under the digests of their bytes. page_receipts.h guards those.
+#pragma once
+
+#include "services/image/catalog/context.h"
+#include "services/image/format/layer_table.h"
+
+namespace rackpool::image {
+
+// `record` has its `start_index_digest`. The verified table of a layer gives the same id as the
+// index's table only if both describe the same files.
+[[nodiscard]] Digest compute_provisional_id(const ImageRecord& record, const LayerTable& table);
+
+// Returns `layer`, which is an element of `record.layers`, as `table` describes it.
+[[nodiscard]] Result<ImageLayer> make_provisional_layer(const ImageRecord& record,
+                                                        const ImageLayer& layer,
+                                                        const LayerTable& table);
+
+// Returns the id of a provisional chain of the tenant that has turned out to equal the chain
+// `chain_id`, and that is still mounted. A node that maps layers prefers a zero-copy mount.
+[[nodiscard]] std::optional<Digest> find_confirmed_tree(Context& context, std::string_view tenant,
+                                                        const Digest& chain_id);
+
+// Returns a name that only the tenant of `record` uses, for the index `index_digest`.
+[[nodiscard]] std::string make_index_name(std::string_view kind, const ImageRecord& record,
+                                          const Digest& index_digest);
+
+}  // namespace rackpool::image
