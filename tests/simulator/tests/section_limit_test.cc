@@ -82,16 +82,19 @@ void expect_no_violation(const Actor& interfere, const Actor& call) {
     ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
 }
 
-// It also ends each pause of atomic publishes, as the batches of other nodes do.
+// Another thread ends each pause of atomic publishes, as the batches of other nodes do.
 void publish_continuously(World& world, Session& session) {
   Member& member = detail::Access::get_state(session).get_member();
   const PoolOffset pause_word = transaction_format::get_control_offset(member.layout, 0);
   KeySet keys(2);
-  for (const Duration end_time = world.scheduler.get_time() + kContentionDuration;
-       world.scheduler.get_time() < end_time; world.scheduler.sleep_for(5ms)) {
-    std::ignore = member.port.compare_exchange(pause_word, member.port.load_word(pause_word), 0);
+  const Duration end_time = world.scheduler.get_time() + kContentionDuration;
+  const auto thread = member.runtime.start_thread("pause-ender", ThreadPriority::normal, [&] {
+    member.port.register_thread();
+    for (; world.scheduler.get_time() < end_time; world.scheduler.sleep_for(2ms))
+      std::ignore = member.port.compare_exchange(pause_word, member.port.load_word(pause_word), 0);
+  });
+  for (; world.scheduler.get_time() < end_time; world.scheduler.sleep_for(5ms))
     RACKPOOL_ASSERT(session.put_atomic(keys.writes));
-  }
 }
 
 // Leaves the marker of a pending transaction in the slot of each key.
