@@ -31,7 +31,12 @@ from `leave` on was rejected: a restarted node would run beside a stale snapshot
 exited, so an offline `import` exited with 0 although the save failed. Commands that write now wait for the save, as `leave` does.
 
 A user's pool whose executor was killed is still lost at logout. logind's `RemoveIPC` descends into every directory of `/dev/shm`,
-`/run/user/UID` is unmounted, and `/tmp` is not in memory on every system, so no other location is safe.
+`/run/user/UID` is unmounted, and `/tmp` is not in memory on every system, so no other location is safe. System V
+segments are removed too, and a process that holds the memory can be killed like the executor.
+
+A snapshot that meets a full disk is lost at a reboot. Reserving its space at the start would prevent that, but would refuse every
+pool that is larger than its disk, which a 4 TB pool usually is; whoever has that space can use a `pool.file`. Both cases are
+therefore limits of a pool in memory. The next start reports them, which `test_missing_pool.py` checks.
 
 ## Cost
 

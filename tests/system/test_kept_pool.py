@@ -311,20 +311,6 @@ def test_running_rack_keeps_its_values_at_a_logout(unprivileged_rack, transport,
     assert_restarts_in_memory(rack, machine, transport=transport)
 
 
-@pytest.mark.xfail(raises=FileNotFoundError, strict=True,
-                   reason="Only a clean stop saves a snapshot, and logind deletes the pool file.")
-def test_pool_of_a_killed_pool_process_survives_a_logout(unprivileged_rack):
-    rack, machine = unprivileged_rack
-    save_value(rack, transport="tcp")
-    crash_pool_process(rack)
-    remove_shared_memory(machine)
-    keep_pool(rack)
-    result = rack.run_command("up", check=False)
-    if "was deleted with its values" in result.stderr:
-        raise FileNotFoundError(result.stderr)
-    assert rack.get_value("key") == b"saved"
-
-
 def test_torn_snapshot_is_refused_until_it_is_restored(unprivileged_rack):
     rack, machine = unprivileged_rack
     save_value(rack)
