@@ -23,6 +23,11 @@ class MemoryModel {
     is_coherent_ ? order_loads() : native::invalidate_range(address, size);
   }
 
+  // Announces a load of the line and a store to it. A non-temporal store needs no ownership.
+  void prefetch_for_update(const std::byte* address) const {
+    is_coherent_ ? prefetch_for_store(address) : __builtin_prefetch(address);
+  }
+
   // The next two are visible, in any order, after the calling thread's next fence.
   void store_word(std::byte* address, std::uint64_t value) const {
     is_coherent_

@@ -35,7 +35,9 @@ class Executor {
  public:
   // `device` must outlive the executor.
   explicit Executor(const Device& device)
-      : device_(device), memory_(device), written_lines_(device.get_geometry()) {}
+      : device_(device),
+        memory_(device),
+        written_lines_(device.get_geometry(), requires { Memory::kHasOneThread; }) {}
 
   [[nodiscard]] Memory& get_memory() { return memory_; }
   [[nodiscard]] WrittenLines& get_written_lines() { return written_lines_; }

@@ -28,6 +28,7 @@ struct WordWrite {
 // An ExecutorMemory. One thread uses it.
 class Round {
  public:
+  static constexpr bool kHasOneThread = true;
   // A round accesses fewer words than this.
   static constexpr std::size_t kMaxWordCount = 4096;
 

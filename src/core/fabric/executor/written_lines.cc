@@ -8,7 +8,7 @@ void WrittenLines::mark_lines(NodeId node_id, SegmentId segment, PoolRange range
                               std::vector<PoolOffset>& repeated_lines) {
   constexpr std::uint64_t kLinesPerWord = 64;
   PortSegments& port = ports_[to_integer(node_id)];
-  const std::scoped_lock lock(port.mutex);
+  const std::unique_lock lock = lock_port(port);
   auto entry = std::ranges::find(port.segments, segment, &OpenSegment::id);
   if (entry == port.segments.end()) {
     const std::size_t word_count =
@@ -34,13 +34,13 @@ void WrittenLines::mark_lines(NodeId node_id, SegmentId segment, PoolRange range
 
 void WrittenLines::clear_segment(NodeId node_id, SegmentId segment) {
   PortSegments& port = ports_[to_integer(node_id)];
-  const std::scoped_lock lock(port.mutex);
+  const std::unique_lock lock = lock_port(port);
   std::erase_if(port.segments, [segment](const OpenSegment& entry) { return entry.id == segment; });
 }
 
 void WrittenLines::clear_port(NodeId node_id) {
   PortSegments& port = ports_[to_integer(node_id)];
-  const std::scoped_lock lock(port.mutex);
+  const std::unique_lock lock = lock_port(port);
   port.segments.clear();
 }
 

@@ -12,11 +12,13 @@
 
 namespace rackpool {
 
-// Thread-safe. No call switches simulated threads.
+// Thread-safe unless `has_one_thread`. No call switches simulated threads.
 class WrittenLines {
  public:
-  explicit WrittenLines(const Geometry& geometry)
-      : segment_bytes_(geometry.get_segment_bytes()), ports_(geometry.port_count) {}
+  WrittenLines(const Geometry& geometry, bool has_one_thread)
+      : has_one_thread_(has_one_thread),
+        segment_bytes_(geometry.get_segment_bytes()),
+        ports_(geometry.port_count) {}
 
   // Marks the lines of `range`, which lies in `segment`. Appends the offsets of those that were
   // already marked to `repeated_lines`.
@@ -37,6 +39,13 @@ class WrittenLines {
     std::vector<OpenSegment> segments;
   };
 
+  // A locked instruction waits for all earlier stores, so the cache misses of consecutive writes
+  // would not overlap.
+  [[nodiscard]] std::unique_lock<std::mutex> lock_port(PortSegments& port) const {
+    return has_one_thread_ ? std::unique_lock<std::mutex>() : std::unique_lock(port.mutex);
+  }
+
+  bool has_one_thread_;
   std::uint64_t segment_bytes_;
   std::vector<PortSegments> ports_;
 };

@@ -9,6 +9,8 @@ using native::load_cached_word;
 constexpr std::size_t kMaxRoundLineCount = 1024;
 // Copying this much delays a lease renewal by about 50 us.
 constexpr std::size_t kMaxRoundPayloadBytes = 4 * kPayloadRingBytes;
+// Beyond this, the processor's stream prefetcher takes over.
+constexpr std::size_t kMaxPrefetchBytes = 1024;
 // An attach writes a record and a port's line. No command accesses or writes more than one word.
 constexpr std::size_t kMaxRoundWordCount =
     kMaxRoundLineCount * kCommandsPerLine +
@@ -120,11 +122,11 @@ Duration RingServer::serve_with_doorbells() {
 
 Duration RingServer::serve_by_polling() {
   if (std::exchange(has_slept_, false)) begin_poll(/*should_poll_all=*/true);
-  const bool has_request = serve_round() != Activity::none;
-  if (RACKPOOL_MUTANT(overwrite_log_before_responses) && has_request) return {};
+  const bool has_served = serve_round() != Activity::none;
+  if (RACKPOOL_MUTANT(overwrite_log_before_responses) && has_served) return {};
   // One fence completes both the responses and the flushes of the next poll.
   begin_poll(/*should_poll_all=*/false);
-  if (has_request) {
+  if (has_served) {
     idle_start_.reset();
     return count_busy_round();
   }
@@ -150,7 +152,11 @@ void RingServer::begin_poll(bool should_poll_all) {
   first_polled_host_line_ =
       polls_all_host_lines ? 0 : poller_.get_poll_count() % kHostRequestLineCount;
   polled_host_line_count_ = polls_all_host_lines ? kHostRequestLineCount : 1;
-  if (model_.is_coherent()) return;
+  if (model_.is_coherent()) {
+    for (const std::size_t index : polled_rings_)
+      __builtin_prefetch(get_request_line(index, rings_[index].next_sequence));
+    return;
+  }
   // No fence precedes these flushes: a stale line is only a request that is noticed later.
   for (const std::size_t index : polled_rings_) {
     const Ring& ring = rings_[index];
@@ -234,26 +240,23 @@ bool RingServer::commit_progress() {
   return false;
 }
 
-// The first pass only prefetches what each first line announces, so that the misses of all rings
+// The first two passes only prefetch what the lines announce, so that the misses of all rings
 // overlap. Consumed lines were flushed, so a line after the first is usually current.
 void RingServer::receive_requests() {
   std::erase_if(polled_rings_, [this](std::size_t index) {
     Ring& ring = rings_[index];
     if (ring.issuer == Incarnation::none) return true;
-    const std::byte* const line = get_request_line(index, ring.next_sequence);
-    if (load_cached_word(line) != RequestLine::make_tag(ring.issuer, ring.next_sequence))
-      return true;
+    if (!has_request(index, ring.next_sequence)) return true;
     // An ordered command follows the previous one of `lines_`, so a ring's lines must be adjacent.
     const std::uint64_t poll_count = poller_.get_poll_count();
     if (std::exchange(ring.visited_poll, poll_count) == poll_count) return true;
-    Command hint{};
-    native::load_cached_bytes(line + offsetof(RequestLine, commands),
-                              std::as_writable_bytes(std::span(&hint, 1)));
-    __builtin_prefetch(device_.get_address(PoolOffset{0}) + hint.offset);
-    for (std::uint64_t count = 0; count <= hint.following_line_count % kDataRingLineCount; ++count)
-      __builtin_prefetch(get_request_line(index, ring.next_sequence + 1 + count));
+    prefetch_request(index, ring.next_sequence);
     return false;
   });
+  for (const std::size_t index : polled_rings_) {
+    for (auto sequence = rings_[index].next_sequence + 1; has_request(index, sequence); ++sequence)
+      prefetch_request(index, sequence);
+  }
   lines_.clear();
   payload_bytes_ = 0;
   for (const std::size_t index : polled_rings_) {
@@ -267,17 +270,40 @@ void RingServer::receive_requests() {
   }
 }
 
+// The line is not verified yet, but a prefetch of any address is harmless.
+void RingServer::prefetch_request(std::size_t ring_index, std::uint64_t sequence) const {
+  const RingId id = RingId::from_index(ring_index);
+  const auto line = load_cached_line<RequestLine>(get_request_line(ring_index, sequence));
+  for (const Command& command : line.commands) {
+    if (command.is_present == 0) continue;
+    const std::byte* const target = device_.get_address(PoolOffset{0}) + command.offset;
+    if (command.kind != to_integer(kWriteKind)) {
+      model_.prefetch_for_update(target);
+      continue;
+    }
+    const auto [position, size] = std::bit_cast<PayloadRange>(command.operand);
+    const std::byte* const source =
+        options_.file_memory + layout_.get_payload_ring(id.node_id) + position;
+    for (std::size_t done = 0; done < std::min<std::size_t>(size, kMaxPrefetchBytes);
+         done += kLineBytes) {
+      __builtin_prefetch(source + done);
+      if (model_.is_coherent()) prefetch_for_store(target + done);
+    }
+  }
+  const bool is_first = sequence == rings_[ring_index].next_sequence;
+  const std::uint64_t end = line.commands[0].following_line_count % kDataRingLineCount + 1;
+  for (std::uint64_t count = is_first ? 1 : end; count <= end; ++count)
+    __builtin_prefetch(get_request_line(ring_index, sequence + count));
+}
+
 bool RingServer::receive_line(std::size_t ring_index) {
   Ring& ring = rings_[ring_index];
-  const std::byte* const address = get_request_line(ring_index, ring.next_sequence);
-  const std::uint64_t tag = RequestLine::make_tag(ring.issuer, ring.next_sequence);
-  if (load_cached_word(address) != tag) return false;
-  const auto line = load_cached_line<RequestLine>(address);
-  if (!line.is_valid(tag)) return false;
+  if (!has_request(ring_index, ring.next_sequence)) return false;
+  const auto line = load_cached_line<RequestLine>(get_request_line(ring_index, ring.next_sequence));
+  if (!line.is_valid(RequestLine::make_tag(ring.issuer, ring.next_sequence))) return false;
   const RingId id = RingId::from_index(ring_index);
   const std::size_t previous_payload_bytes = payload_bytes_;
   for (const Command& command : line.commands) {
-    __builtin_prefetch(device_.get_address(PoolOffset{0}) + command.offset);
     if (command.kind == to_integer(kWriteKind) && !receive_payload(id.node_id, command)) {
       payload_bytes_ = previous_payload_bytes;
       return false;

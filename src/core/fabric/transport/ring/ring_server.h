@@ -82,6 +82,12 @@ class RingServer {
     return options_.file_memory + layout_.get_host_request(index);
   }
   void receive_requests();
+  // Whether the line has the tag of `sequence`. The rest of it may not have arrived.
+  [[nodiscard]] bool has_request(std::size_t ring_index, std::uint64_t sequence) const {
+    return native::load_cached_word(get_request_line(ring_index, sequence)) ==
+           RequestLine::make_tag(rings_[ring_index].issuer, sequence);
+  }
+  void prefetch_request(std::size_t ring_index, std::uint64_t sequence) const;
   // Returns whether it has appended the ring's next line to `lines_`.
   [[nodiscard]] bool receive_line(std::size_t ring_index);
   // Appends the lines of a write to `payload_`. Returns false if they have not arrived intact.
