@@ -2,32 +2,21 @@
 
 namespace rackpool {
 
-std::uint64_t Round::load_current_word(PoolOffset offset) {
-  if (model_.is_coherent() || RACKPOOL_MUTANT(serve_from_stale_cache))
-    return native::load_cached_word(&memory_[to_integer(offset)]);
+void Round::flush_region(PoolOffset offset) {
   const std::uint64_t region = to_integer(offset) / kRegionBytes;
   if (region >= is_flushed_.size()) is_flushed_.resize(region + 1);
-  if (!is_flushed_[region]) {
-    const Bytes rest = memory_.subspan(region * kRegionBytes);
-    model_.invalidate_range(rest.data(), std::min(rest.size(), kRegionBytes));
-    is_flushed_[region] = true;
-  }
-  return native::load_cached_word(&memory_[to_integer(offset)]);
-}
-
-Round::Word& Round::find_entry(PoolOffset offset) {
-  for (std::size_t index = reduce_to_range(to_integer(offset) * 0x9e3779b97f4a7c15, kMaxWordCount);;
-       index = (index + 1) % kMaxWordCount) {
-    Word& word = words_[index];
-    if (word.offset == offset || word.offset == PoolOffset{kAllOnes}) return word;
-  }
+  if (is_flushed_[region]) return;
+  const Bytes rest = memory_.subspan(region * kRegionBytes);
+  model_.invalidate_range(rest.data(), std::min(rest.size(), kRegionBytes));
+  is_flushed_[region] = true;
 }
 
 Round::Word& Round::find_word(PoolOffset offset) {
-  Word& word = find_entry(offset);
-  if (word.offset == offset) return word;
-  used_words_.push_back(&word);
-  return word = {offset, load_current_word(offset)};
+  const std::size_t position = find_position(offset);
+  if (positions_[position] != kNoWord) return words_[positions_[position]];
+  positions_[position] = static_cast<std::uint16_t>(words_.size());
+  return words_.emplace_back(offset, load_current_word(offset),
+                             static_cast<std::uint32_t>(position));
 }
 
 void Round::add_write(Word& word) {
@@ -55,8 +44,8 @@ std::span<const WordWrite> Round::finish_round() {
     writes_.insert(writes_.end(), stage.writes.begin(), stage.writes.end());
     stage.writes.clear();
   }
-  for (Word* const word : used_words_) word->offset = PoolOffset{kAllOnes};
-  used_words_.clear();
+  for (const Word& word : words_) positions_[word.position] = kNoWord;
+  words_.clear();
   stage_count_ = first_open_stage_ = next_stage_ = 0;
   return writes_;
 }

@@ -55,8 +55,8 @@ class Round {
   }
   // Returns the word as of this round, and takes no part in the order of its accesses.
   [[nodiscard]] std::uint64_t peek_word(PoolOffset offset) {
-    const Word& word = find_entry(offset);
-    return word.offset == offset ? word.value : load_current_word(offset);
+    const std::uint16_t index = positions_[find_position(offset)];
+    return index != kNoWord ? words_[index].value : load_current_word(offset);
   }
   // Lines are stored at once, and are not logged. They are visible before the round's log is, and a
   // successor that finds no log executes their requests again.
@@ -71,12 +71,14 @@ class Round {
 
  private:
   static constexpr std::uint32_t kNoStage = UINT32_MAX;
+  static constexpr std::uint16_t kNoWord = UINT16_MAX;
   static constexpr std::uint64_t kRegionBytes = 64 << 10;
 
   struct Word {
-    // kAllOnes in an unused entry.
-    PoolOffset offset{kAllOnes};
-    std::uint64_t value = 0;
+    PoolOffset offset;
+    std::uint64_t value;
+    // Of its element in `positions_`.
+    std::uint32_t position;
     std::uint32_t access_stage = 0;
     // The position of the word's last write.
     std::uint32_t write_stage = kNoStage;
@@ -87,10 +89,19 @@ class Round {
     bool has_repeated_word = false;
   };
 
-  // Returns the entry of `offset`, or the unused one in which it belongs.
-  [[nodiscard]] Word& find_entry(PoolOffset offset);
+  // Returns the element of `positions_` that has `offset`, or the unused one in which it belongs.
+  [[nodiscard]] std::size_t find_position(PoolOffset offset) const {
+    std::size_t position = reduce_to_range(to_integer(offset) * 0x9e3779b97f4a7c15, kMaxWordCount);
+    while (positions_[position] != kNoWord && words_[positions_[position]].offset != offset)
+      position = (position + 1) % kMaxWordCount;
+    return position;
+  }
   [[nodiscard]] Word& find_word(PoolOffset offset);
-  [[nodiscard]] std::uint64_t load_current_word(PoolOffset offset);
+  [[nodiscard]] std::uint64_t load_current_word(PoolOffset offset) {
+    if (!model_.is_coherent() && !RACKPOOL_MUTANT(serve_from_stale_cache)) flush_region(offset);
+    return native::load_cached_word(&memory_[to_integer(offset)]);
+  }
+  void flush_region(PoolOffset offset);
   void add_write(Word& word);
 
   MutableBytes memory_;
@@ -99,9 +110,10 @@ class Round {
   // By region. This host may have cached a word while another served the pool. After one flush its
   // copies stay current, because it is the only writer.
   std::vector<bool> is_flushed_;
-  // A hash table with linear probing.
-  std::vector<Word> words_ = std::vector<Word>(kMaxWordCount);
-  std::vector<Word*> used_words_;
+  // A hash table with linear probing, whose elements are indices of `words_`. Both fit the
+  // first-level cache.
+  std::vector<std::uint16_t> positions_ = std::vector<std::uint16_t>(kMaxWordCount, kNoWord);
+  std::vector<Word> words_;
   std::vector<Stage> stages_;
   std::vector<WordWrite> writes_;
   std::uint32_t stage_count_ = 0;

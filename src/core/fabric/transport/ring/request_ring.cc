@@ -139,7 +139,10 @@ bool RequestRing::poll_completion(Ticket ticket) {
   if (collected_count_.load() >= end) return true;
   if (!RACKPOOL_MUTANT(skip_response_flush))
     options_.model.invalidate_range(get_response_line(end - 1), kLineBytes);
-  if (!load_response(end - 1)) return false;
+  // The loop below verifies the line. A waiter that hashed it would slow the core's other thread.
+  if (native::load_cached_word(get_response_line(end - 1) + offsetof(Response, sequence)) !=
+      end - 1)
+    return false;
   if (const std::uint64_t first = collected_count_.load(); first + 1 < end) {
     const auto flush_earlier_lines = [&] {
       for (auto sequence = first; sequence + 1 < end; ++sequence) {
