@@ -48,12 +48,20 @@ class Link {
   // has shards, the last of `reads` is read after all others.
   virtual void read_lines(std::span<const LineRead> reads) = 0;
   [[nodiscard]] virtual bool has_shards() const { return false; }
+  // See Port.
+  [[nodiscard]] virtual const Error* get_shard_loss() const { return nullptr; }
   // As `read_lines`, but may report parts to `observer` while the rest is in flight. If the link is
   // lost meanwhile, reported parts may become all-ones too.
   virtual void stream_lines(std::span<const LineRead> reads, const ReadObserver& /*observer*/) {
     read_lines(reads);
   }
   virtual void write_lines(std::span<const LineWrite> writes) = 0;
+  // See Port for these two. A link that overrides the first to take one round trip overrides both.
+  virtual void commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) {
+    write_lines(writes);
+    if (!operations.empty()) execute_by_shard(operations);
+  }
+  [[nodiscard]] virtual std::size_t get_max_commit_bytes() const { return 0; }
   // Returns when no operation of `incarnations` can reach the pool again, unless this link is
   // detached. A link may revoke its own incarnation.
   virtual void revoke(std::span<const Incarnation> incarnations) = 0;

@@ -84,6 +84,18 @@ class Port {
   virtual void execute_by_shard(std::span<WordOperation> operations) { execute(operations); }
   // On several devices, returns when every shard that is not lost has answered this port.
   void wait_for_shards() { link_->wait_for_shards(); }
+  [[nodiscard]] bool has_shards() const { return link_->has_shards(); }
+  // Null unless every copy of a shard is lost. The port is then detached, or reads that shard as
+  // zeros and may change neither the index nor any segment.
+  [[nodiscard]] const Error* get_shard_loss() const { return link_->get_shard_loss(); }
+  // Stores `writes` as non-temporal stores would, and then calls `execute_unordered`. No operation
+  // takes effect unless all lines have reached the pool. The cache must have no dirty copy of those
+  // lines, and a clean one stays stale until it is invalidated.
+  virtual void commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) {
+    link_->commit(writes, operations);
+  }
+  // The most bytes that `commit` stores in the round trip of its operations. It may be 0.
+  [[nodiscard]] std::size_t get_max_commit_bytes() const { return link_->get_max_commit_bytes(); }
   [[nodiscard]] virtual std::uint64_t load_word(PoolOffset offset) {
     return execute_one({WordOperation::Kind::load, offset});
   }
