@@ -99,7 +99,8 @@ def test_c_interface_sets_and_reads_the_time_to_live(rack):
 
     def put_value(time_to_live_ms):
         return CODE_NAMES[library.rackpool_put_expiring(
-            session, key, b"value", ctypes.c_size_t(5), ctypes.c_int64(time_to_live_ms), None, None)]
+            session, key, b"value", ctypes.c_size_t(5), ctypes.c_int64(time_to_live_ms), None,
+            None)]
 
     assert library.rackpool_join(bytes(rack.directory), ctypes.byref(node)) == 0
     try:
