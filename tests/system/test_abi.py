@@ -27,8 +27,8 @@ def released_tree(tmp_path):
     for name in ("include", "packaging", "scripts"):
         shutil.copytree(SOURCE_DIRECTORY / name, tmp_path / name)
     shutil.copy(SOURCE_DIRECTORY / "CMakeLists.txt", tmp_path)
-    (tmp_path / "CHANGELOG.md").write_text(
-        "## Unreleased\n" + (SOURCE_DIRECTORY / "CHANGELOG.md").read_text())
+    version = re.search(r"rackpool VERSION (\S+)", (tmp_path / "CMakeLists.txt").read_text())[1]
+    (tmp_path / "CHANGELOG.md").write_text(f"## Unreleased\n## {version}\n")
     return tmp_path
 
 
