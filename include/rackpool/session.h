@@ -68,12 +68,19 @@ struct Lookup {
 
 // One put of a batch or of an atomic publish.
 struct Write {
+  // Only an atomic publish accepts the last two, which ignore `value` and `expiry`. A `check`
+  // changes nothing, but requires its `expected` version at the instant of the publish.
+  enum class Kind : std::uint8_t { put, erase, check };
+
   Key key;
   Bytes value;
   std::optional<Version> expected;
   // Set by the call: the new version, or why this write failed.
   Result<Version> result;
   ExpiryTime expiry = ExpiryTime::never;
+  Kind kind = Kind::put;
+  // In `put_batch`: whether it takes effect only after the previous write has, or has failed.
+  bool follows_previous = false;
 };
 
 // The result of one Session::put_async.
@@ -188,12 +195,22 @@ class Session {
   // Performs all `lookups` in the round trips of one. They see all or none of each atomic publish.
   // Fails as a whole only with `fenced`, or with `timeout` as described for ReadSection.
   [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
+  // The same, but all results are those of one instant, also beside single puts and erases. It
+  // looks each key up at least twice. A key that is inserted and erased between the two is not
+  // noticed.
+  [[nodiscard]] Status get_snapshot(std::span<Lookup> lookups);
   // Calls `visit` for each selected value, in no particular order, until it returns false. `visit`
   // runs outside the scan's read sections, so it may do I/O and use this session. A key that exists
   // throughout is visited exactly once; the scan is no snapshot. If it skipped damaged values, it
   // fails with `corrupt` after visiting all others.
   [[nodiscard]] Status scan(const ScanOptions& options,
                             const std::function<bool(const ScanEntry&)>& visit);
+  // Performs a bounded part of a scan, from `cursor`, and returns the next cursor. The first and
+  // the last are 0, and any node can continue. Up to 1,024 more values follow a `visit` that
+  // returned false.
+  [[nodiscard]] Result<std::uint64_t> resume_scan(
+      const ScanOptions& options, std::uint64_t cursor,
+      const std::function<bool(const ScanEntry&)>& visit);
 
   // On a full pool, waits a bounded time for reclamation (not inside a read section) and then
   // fails with `full`. So does `publish`, because a draft reserves no block.

@@ -132,6 +132,7 @@ void IndexReader::describe_failures() {
     has_found_expiry_ = true;
   }
   trace_.digest += identity * header.is_atomic;
+  trace_.total_digest += identity;
   if (!batch.found.empty()) [[unlikely]] {
     batch.found[index] = {slot, header, identity};
   }

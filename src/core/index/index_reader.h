@@ -34,10 +34,14 @@ struct FoundObject {
 struct TransactionTrace {
   // A hash of the found versions that transactions have published. Zero if there are none.
   std::uint64_t digest = 0;
+  // The same for all found versions.
+  std::uint64_t total_digest = 0;
   // A slot that held the marker of a pending transaction.
   std::optional<PoolOffset> pending_slot;
   // Loaded after the last slot.
   ChangeCounts counts;
+
+  [[nodiscard]] std::uint64_t get_plain_digest() const { return total_digest - digest; }
 };
 
 // One thread's reader. Call it inside a read section with `epoch`, and check `is_attached`

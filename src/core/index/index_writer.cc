@@ -52,6 +52,10 @@ void IndexWriter::grow_scratch(std::size_t commit_count) {
   changes_.reserve(count);
   evictions_.reserve(std::min(count, kMaxAtomicWriteCount));
   overwritten_hashes_.reserve(count);
+  steps_.reserve(count);
+  last_steps_.reserve(2 * count);
+  first_commits_.reserve(count);
+  operations_.reserve(count);
   lines_.resize(2 * count);
   words_.resize(kPairSlotCount * count);
   loads_.resize(count);
@@ -224,6 +228,7 @@ bool IndexWriter::is_key_lost(const Attempt& attempt) const {
     const PoolOffset offset = commit.probe.buckets.get_slot_offset(attempt.position);
     Slot word = commit.object.is_empty() ? Slot(layout_.get_empty_word(offset)) : commit.object;
     if (attempt.is_insert() && !is_atomic) word = word.to_tentative();
+    if (is_atomic && commit.object.is_empty()) word = Slot(attempt.pair_words[attempt.position]);
     if (Attempt& kept = attempts_[changes_.size()]; &kept != &attempt) kept = attempt;
     changes_.push_back({WordOperation::Kind::compare_exchange, offset, word.get_word(),
                         attempt.pair_words[attempt.position]});
@@ -252,13 +257,17 @@ void IndexWriter::check_conditions(std::span<Commit* const> commits) {
   damaged_slots_.clear();
 }
 
-void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_abort) {
+void IndexWriter::plan_batch(std::span<Commit* const> commits, bool may_abort) {
   load_keys(commits);
   plan_changes(may_abort, false);
   if (RACKPOOL_MUTANT(skip_overwrite_count)) overwritten_hashes_.clear();
   if (!overwritten_hashes_.empty()) [[unlikely]] {
     TransactionTable(port_, layout_).count_overwrites(overwritten_hashes_);
   }
+}
+
+void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_abort) {
+  plan_batch(commits, may_abort);
   port_.execute_unordered(changes_);
   std::size_t insert_count = 0;
   for (std::size_t index = 0; index < changes_.size(); ++index) {
@@ -310,7 +319,8 @@ Outcome IndexWriter::try_commit_transaction(std::span<Commit* const> commits, bo
     return outcome == Transaction::Outcome::aborted ? Outcome::retry : Outcome::unknown;
   }
   for (std::size_t index = 0; index < commits.size(); ++index) {
-    if (const Slot previous(changes_[index].expected); !previous.is_empty())
+    if (const Slot previous(changes_[index].expected);
+        !previous.is_empty() && !commits[index]->object.is_empty())
       commits[index]->unlinked = previous;
   }
   return Outcome::committed;

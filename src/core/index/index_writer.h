@@ -43,7 +43,8 @@ struct Commit {
   };
 
   Probe probe;
-  // The object to link, whose flush is complete. An empty slot erases the key.
+  // The object to link, whose flush is complete. An empty slot erases the key, but
+  // in a transaction it only checks `expected`.
   Slot object;
   std::optional<Version> expected;
   // Both are set by each attempt. `unlinked` is the reference that it removed from the index,
@@ -54,6 +55,8 @@ struct Commit {
   bool may_insert = true;
   // Makes an erase end with `not_found` unless the version has expired.
   bool needs_expired_version = false;
+  // For `try_commit_in_order`: whether it may commit only after the previous one has.
+  bool follows_previous = false;
 };
 
 // Call it inside a read section. Any outcome but `committed` is valid only if `is_attached`
@@ -89,6 +92,8 @@ class IndexWriter {
   // Makes one attempt at each of `commits`, whose keys are distinct, in the round trips of one. A
   // pending transaction on a key is aborted if `may_abort`, and otherwise causes a retry.
   void try_commit_batch(std::span<Commit* const> commits, bool may_abort);
+  // The same for puts of values, whose keys may repeat. Those of one key commit in order.
+  void try_commit_in_order(std::span<Commit* const> commits);
   // The same for at most kMaxAtomicWriteCount values, of which it links all or none. Returns the
   // outcome for all of them. `epoch` is that of the read section. See
   // Transaction::claim_descriptor for `is_urgent`.
@@ -129,6 +134,19 @@ class IndexWriter {
     ExpiryTime expiry{};
   };
 
+  // One commit of `try_commit_in_order`.
+  struct Step {
+    Commit* commit;
+    // The previous step with the same key, if any.
+    const Step* previous;
+    // Of its final compare-exchange, if it `is_ready` for that.
+    PoolOffset offset;
+    std::uint64_t expected;
+    bool is_ready;
+    // Whether the slot may hold its tentative word.
+    bool is_tentative;
+  };
+
   void grow_scratch(std::size_t commit_count);
   void record_damage(Slot slot);
   // Fills `attempts_`, in two round trips.
@@ -149,6 +167,14 @@ class IndexWriter {
   void mask_malformed_slots(const Attempt& attempt);
   // Empties one of the slots in `page_positions`, or leaves that to the transaction if `is_atomic`.
   Commit::Outcome displace_page(Attempt& attempt, std::uint32_t page_positions, bool is_atomic);
+
+  // Loads and plans `commits`, and counts the atomic versions that they replace.
+  void plan_batch(std::span<Commit* const> commits, bool may_abort);
+  // The stages of `try_commit_in_order`. The first fills `steps_` and `first_commits_`, and the
+  // second places the tentative slots.
+  void link_repeated_keys(std::span<Commit* const> commits);
+  void prepare_steps();
+  void execute_steps();
 
   Commit::Outcome get_lost_race_outcome(const Attempt& attempt, Slot winner);
   // Completes the inserts in `attempts_`, whose tentative slots are written.
@@ -179,6 +205,11 @@ class IndexWriter {
   std::vector<WordOperation> changes_;
   // Each empties the page's slot that one of a transaction's `changes_` takes.
   std::vector<WordOperation> evictions_;
+  std::vector<Step> steps_;
+  // A hash table of each key's last step.
+  std::vector<const Step*> last_steps_;
+  std::vector<Commit*> first_commits_;
+  std::vector<WordOperation> operations_;
   std::vector<PoolOffset> lines_;
   LineAlignedVector<std::uint64_t> words_;
   std::vector<CachedLoad> loads_;

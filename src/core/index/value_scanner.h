@@ -18,6 +18,11 @@ class ValueScanner {
   [[nodiscard]] static Status check_options(const ScanOptions& options);
 
   [[nodiscard]] bool is_finished() const { return next_bucket_ == end_bucket_; }
+  [[nodiscard]] std::uint64_t get_next_bucket() const { return next_bucket_; }
+  // Continues at `bucket`, unless it has passed that.
+  void skip_to_bucket(std::uint64_t bucket) {
+    next_bucket_ = std::clamp(bucket, next_bucket_, end_bucket_);
+  }
   // The first slot that the next call of `read_entries` reads.
   [[nodiscard]] PoolOffset get_next_offset() const {
     return layout_.index.get_bucket_offset(next_bucket_);

@@ -21,6 +21,9 @@ namespace rackpool {
 // Thread-safe. Nothing is published before the pool's first `compute_expiry`.
 class PoolClock {
  public:
+  // It has been reached even in a pool that has no time yet.
+  static constexpr ExpiryTime kPastTime{1};
+
   PoolClock(Port& port, const Layout& layout, Runtime& runtime, SignalBoard& signals);
 
   // Call it after a join. If the pool has a time, it returns once that is current, which takes
@@ -90,7 +93,7 @@ class PoolClock {
   // Written under `bounds_mutex_`.
   std::atomic<Duration> lower_offset_{kUnknownOffset};
   std::atomic<Duration> upper_offset_{kUnknownOffset};
-  std::atomic<ExpiryTime> confirmed_time_{};
+  std::atomic<ExpiryTime> confirmed_time_{kPastTime};
   std::atomic<std::uint64_t> sample_count_{0};
   std::atomic<Duration> sample_time_{};
   std::atomic<bool> has_seen_change_{false};

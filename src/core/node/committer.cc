@@ -192,6 +192,32 @@ void Committer::attempt_first_writes(std::span<Publish> publishes) {
   for (const Commit* commit : commits_) objects_.discard_unlinked(*commit);
 }
 
+// It ends before a write that is decided but not committed, since its caller may still repeat that.
+std::size_t Committer::attempt_in_order(std::span<Publish> publishes) {
+  commits_.clear();
+  const std::uint64_t reserved_filter = reservation_.get_foreign_filter();
+  bool is_previous_pending = false;
+  for (Publish& publish : publishes) {
+    Commit& commit = publish.commit;
+    commit.follows_previous = publish.write->follows_previous && is_previous_pending;
+    is_previous_pending = commit.outcome != Outcome::committed;
+    if (!is_previous_pending) continue;
+    if (commit.outcome != Outcome::retry ||
+        reservation_.contains_key(reserved_filter, commit.probe))
+      break;
+    commits_.push_back(&commit);
+  }
+  if (commits_.empty()) return 0;
+  index_.reserve_scratch(commits_.size());
+  {
+    const SectionGuard section(sections_);
+    index_.try_commit_in_order(commits_);
+  }
+  index_.report_damage();
+  for (const Commit* commit : commits_) objects_.discard_unlinked(*commit);
+  return std::ranges::count(commits_, Outcome::committed, &Commit::outcome);
+}
+
 Duration Committer::get_transaction_timeout() const {
   return sections_.is_open() ? RetryLimit::get_timeout(layout_) : layout_.parameters.lease_duration;
 }

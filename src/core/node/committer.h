@@ -22,6 +22,9 @@ class Committer {
   // Makes one attempt at the first write of each key, in the round trips of one. The other writes
   // keep the outcome `retry`.
   void attempt_first_writes(std::span<Publish> publishes);
+  // The same, but for all writes, and none commits before one that it follows. The write before the
+  // first is complete. Returns how many it has committed.
+  std::size_t attempt_in_order(std::span<Publish> publishes);
   // Commits all of `publishes` or none. Returns `retry` after `get_transaction_timeout` or a fence.
   [[nodiscard]] Commit::Outcome commit_transaction(std::span<Publish> publishes);
   [[nodiscard]] Duration get_transaction_timeout() const;

@@ -6,6 +6,7 @@
 #include "core/index/batch_validator.h"
 #include "core/node/access.h"
 #include "core/node/retry_limit.h"
+#include "core/node/snapshot_reservation.h"
 
 namespace rackpool::detail {
 namespace {
@@ -214,6 +215,23 @@ Status SessionState::get_batch(std::span<Lookup> lookups) {
     status = erase_expired_values(lookups, [&] { return read_batch(lookups); });
   }
   return status;
+}
+
+// A valid pass has found the atomic versions that its keys had when it began. So have the other
+// versions that the previous pass has found too.
+Status SessionState::get_snapshot(std::span<Lookup> lookups) {
+  RACKPOOL_TRY(get_batch(lookups));
+  if (lookups.size() <= 1) return {};
+  RetryLimit limit(member_->runtime, member_->layout, sections_);
+  SnapshotReservation reservation(*member_);
+  while (true) {
+    const std::uint64_t previous_digest = reader_.get_trace().get_plain_digest();
+    clear_outputs(lookups);
+    RACKPOOL_TRY(get_batch(lookups));
+    if (reader_.get_trace().get_plain_digest() == previous_digest) return {};
+    if (!limit.allows_retry()) return end_lookups(lookups, /*is_complete=*/false);
+    reservation.record_failure(lookups);
+  }
 }
 
 Status SessionState::load(const FoundObject& object, std::size_t offset, MutableBytes output) {

@@ -33,8 +33,9 @@ class SessionState : public ProcessLocalState<SessionState> {
   void finish_deferred_wait() { writer_.finish_deferred_wait(); }
 
   [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
-  // The same, but the lookups may see a part of a transaction. The objects in `found` stay readable
-  // while an outer section is open.
+  [[nodiscard]] Status get_snapshot(std::span<Lookup> lookups);
+  // As `get_batch`, but the lookups may see a part of a transaction. The objects in `found` stay
+  // readable while an outer section is open.
   [[nodiscard]] Status look_up(ObjectKind kind, std::span<Lookup> lookups,
                                std::span<FoundObject> found = {});
   // Opens a section for the application, in which no lookup will allocate.

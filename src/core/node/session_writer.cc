@@ -18,6 +18,7 @@ using Outcome = Commit::Outcome;
 constexpr std::size_t kDirectGroupSize = 64;
 constexpr std::size_t kMaxGroupSize = 256;
 constexpr std::uint64_t kMaxGroupBytes = std::uint64_t{256} << 10;
+constexpr std::size_t kMinWindowSize = 8;
 
 [[gnu::always_inline]] inline bool is_valid_write(const Layout& layout, ObjectKind kind,
                                                   const Key& key, std::size_t value_size,
@@ -38,6 +39,17 @@ constexpr std::uint64_t kMaxGroupBytes = std::uint64_t{256} << 10;
   return make_error(ErrorCode::invalid_argument,
                     concatenate("a value of ", value_size, " bytes does not fit in a segment of ",
                                 layout.geometry.get_segment_bytes(), " bytes"));
+}
+
+// A transaction erases a key by publishing a version that has expired, which readers and exports
+// already treat as an atomic version that was erased afterwards. An absent key has no slot that a
+// check could mark, so it gets such a version too.
+bool needs_tombstone(const Write& write) {
+  return write.kind == Write::Kind::erase ||
+         (write.kind == Write::Kind::check && write.expected == kAbsent);
+}
+bool needs_object(const Write& write) {
+  return write.kind == Write::Kind::put || needs_tombstone(write);
 }
 
 Status check_attached(Port& port) {
@@ -262,7 +274,15 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, BatchState& batch)
   std::size_t write_count = 0;
   std::size_t publish_count = 0;
   for (std::uint64_t total_bytes = 0; write_count < max_count && total_bytes < kMaxGroupBytes;) {
-    Write& write = writes[write_count++];
+    Write& write = writes[write_count];
+    // A group checks its conditions before its first commit.
+    if (write.follows_previous && write.expected && write_count != 0) break;
+    ++write_count;
+    if (write.kind != Write::Kind::put) [[unlikely]] {
+      write.result = make_error(ErrorCode::invalid_argument,
+                                "only an atomic publish accepts a write that is no put");
+      continue;
+    }
     if (!is_valid_write(layout_, ObjectKind::value, write.key, write.value.size(), write.expiry))
         [[unlikely]] {
       write.result = make_write_error(layout_, ObjectKind::value, write.key, write.value.size());
@@ -340,8 +360,17 @@ std::size_t SessionWriter::append_further_runs(std::span<Publish> publishes,
 // The writes that the shared attempt leaves undecided are committed one at a time, in order.
 void SessionWriter::commit_group(std::span<Publish> publishes) {
   const SectionStack::PacedCall call(sections_);
-  committer_.attempt_first_writes(publishes);
+  const bool is_ordered = std::ranges::any_of(
+      publishes, [](const Publish& publish) { return publish.write->follows_previous; });
+  if (!is_ordered) committer_.attempt_first_writes(publishes);
+  std::size_t window_size = publishes.size();
   for (Publish& publish : publishes) {
+    if (is_ordered && publish.commit.outcome == Outcome::retry) {
+      // Under contention, an attempt loads few keys in vain.
+      const std::span remaining(&publish, std::to_address(publishes.end()));
+      const std::size_t count = std::min(window_size, remaining.size());
+      window_size = 2 * committer_.attempt_in_order(remaining.first(count)) + kMinWindowSize;
+    }
     complete_value(publish);
     Result<Version>& result = publish.write->result;
     if (!result) result.emplace();
@@ -360,10 +389,21 @@ Status SessionWriter::put_atomic(std::span<Write> writes) {
   Status status = prepare_atomic(writes).and_then(
       [&] { return publish_atomic({publishes_.data(), writes.size()}); });
   quota_.end_writes();
-  for (std::size_t index = 0; index < writes.size(); ++index)
-    writes[index].result =
-        status.map([&] { return publishes_[index].header.get_version(layout_); });
-  return status;
+  if (!status) {
+    for (Write& write : writes) write.result = tl::unexpected(status.error());
+    return status;
+  }
+  boost::container::static_vector<Key, kMaxAtomicWriteCount> tombstone_keys;
+  for (const Publish& publish : std::span(publishes_).first(writes.size())) {
+    Write& write = *publish.write;
+    write.result = write.kind == Write::Kind::put     ? publish.header.get_version(layout_)
+                   : write.kind == Write::Kind::check ? write.expected.value_or(kAbsent)
+                                                      : kAbsent;
+    if (needs_tombstone(write)) tombstone_keys.push_back(write.key);
+  }
+  // After a failure, a read, a scan or the sweep for expired values erases them.
+  std::ignore = erase_expired_values({tombstone_keys.data(), tombstone_keys.size()});
+  return {};
 }
 
 Status SessionWriter::prepare_atomic(std::span<Write> writes) {
@@ -374,14 +414,27 @@ Status SessionWriter::prepare_atomic(std::span<Write> writes) {
   }
   grow_to(publishes_, writes.size());
   KeyHasher hasher(layout_, ObjectKind::value);
+  // The publishes without an object come last.
+  std::size_t object_index = 0;
+  auto check_index = static_cast<std::size_t>(std::ranges::count_if(writes, needs_object));
+  std::array<const Probe*, kMaxAtomicWriteCount> probes;
   for (std::size_t index = 0; index < writes.size(); ++index) {
-    const Write& write = writes[index];
-    if (!is_valid_write(layout_, ObjectKind::value, write.key, write.value.size(), write.expiry))
-      return make_write_error(layout_, ObjectKind::value, write.key, write.value.size());
-    Publish& publish = publishes_[index];
-    prepare_value(publish, write.key, hasher, write.value, write.expected, write.expiry);
+    Write& write = writes[index];
+    const Bytes value = write.kind == Write::Kind::put ? write.value : Bytes();
+    const ExpiryTime expiry = write.kind == Write::Kind::put ? write.expiry : PoolClock::kPastTime;
+    if (!is_valid_write(layout_, ObjectKind::value, write.key, value.size(), expiry))
+      return make_write_error(layout_, ObjectKind::value, write.key, value.size());
+    if (write.kind == Write::Kind::check && !write.expected) {
+      return make_error(ErrorCode::invalid_argument,
+                        concatenate("write ", index, " is a check without an expected version"));
+    }
+    Publish& publish = publishes_[needs_object(write) ? object_index++ : check_index++];
+    prepare_value(publish, write.key, hasher, value, write.expected, expiry);
+    publish.write = &write;
+    if (!needs_object(write)) publish.commit.object = {};
+    probes[index] = &publish.commit.probe;
     for (std::size_t other_index = 0; other_index < index; ++other_index) {
-      if (!publish.commit.probe.has_same_key(publishes_[other_index].commit.probe)) continue;
+      if (!publish.commit.probe.has_same_key(*probes[other_index])) continue;
       return make_error(ErrorCode::invalid_argument,
                         concatenate("writes ", other_index, " and ", index,
                                     " of the atomic publish have the same key"));
@@ -413,11 +466,16 @@ Status SessionWriter::publish_atomic(std::span<Publish> publishes) {
   if (committer_.check_conditions(publishes))
     return get_atomic_status(publishes, Outcome::conflict);
   Duration wait_duration{};
-  RACKPOOL_TRY(charge_atomic(publishes, wait_duration));
+  const std::span objects(publishes.begin(),
+                          std::ranges::find_if(publishes, [](const Publish& publish) {
+                            return publish.commit.object.is_empty();
+                          }));
+  RACKPOOL_TRY(charge_atomic(objects, wait_duration));
+  if (objects.empty()) objects_.begin_commit();
   Status status;
   std::size_t appended_count = 0;
-  while (status && appended_count < publishes.size()) {
-    const PublishRun run = objects_.find_run(publishes.subspan(appended_count));
+  while (status && appended_count < objects.size()) {
+    const PublishRun run = objects_.find_run(objects.subspan(appended_count));
     status = objects_.append_values(run, !sections_.is_open(), wait_duration);
     if (status) appended_count += run.publishes.size();
   }
@@ -454,11 +512,14 @@ Outcome SessionWriter::commit_atomic(std::span<Publish> publishes) {
 }
 
 Status SessionWriter::get_atomic_status(std::span<const Publish> publishes, Outcome outcome) {
-  Status status = get_commit_status(outcome);
+  // Only the key of a check can be missing.
+  Status status = get_commit_status(outcome == Outcome::not_found ? Outcome::conflict : outcome);
   if (has_error(status, ErrorCode::conflict)) {
     const auto failed = std::ranges::find(
         publishes, outcome, [](const Publish& publish) { return publish.commit.outcome; });
-    status.error().message = concatenate("the key of write ", failed - publishes.begin(),
+    const Write* const first_write =
+        std::ranges::min_element(publishes, {}, &Publish::write)->write;
+    status.error().message = concatenate("the key of write ", failed->write - first_write,
                                          " does not have the expected version");
   }
   return status;

@@ -121,8 +121,11 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
              name == "transaction_recovered") {
     // Only a section ends a stall before the serial number wraps around.
     if (!task.is_in_section) recorder_.report_violation("reuse", name, " outside a read section");
+  } else if (name == "object_added" && fences_.is_attached(task.allocating_incarnation)) {
+    lines_[get_range(arguments[1], kLineBytes).begin].is_new_object = true;
   } else if (name == "block_allocated") {
     const auto [offset, size, incarnation] = arguments;
+    task.allocating_incarnation = Incarnation{incarnation};
     // A detached incarnation's heap runs on for a while, without any effect.
     if (!fences_.is_attached(Incarnation{incarnation})) return;
     const LineRange range = get_range(offset, size);
@@ -224,6 +227,7 @@ void BlockChecker::change_permission(LineRange segment, Permission previous, Per
     position += kLineBytes;
     if (current == Permission{}) {
       line.is_allocated = false;
+      line.is_new_object = false;
       line.free_time = scheduler_.get_time();
     } else if (line.is_linked && was_writable && !is_writable) {
       deadlines_.check_sealed(previous.owner, line.link_time);
@@ -256,7 +260,8 @@ void BlockChecker::commit_transaction(Incarnation issuer, PoolOffset descriptor)
     if (transactions_.offset + (marker >> 25 & 0x1fff) * kTransactionBytes != descriptor) continue;
     const std::uint64_t word =
         device.get_word(descriptor + kLineBytes + ((marker >> 38 & 0x3f) * 3 + 2) * kWordBytes);
-    change_slot(issuer, std::exchange(meaning, word), word);
+    // A check leaves its slot unchanged.
+    if (word != meaning) change_slot(issuer, std::exchange(meaning, word), word);
   }
 }
 
@@ -267,7 +272,8 @@ void BlockChecker::change_slot(Incarnation issuer, std::uint64_t previous, std::
   if (is_committed(previous)) {
     const std::span<Line> lines = get_lines(decode_slot(previous));
     // On several devices, a detached node's commit may take effect after its call has returned.
-    if (value == kNoValue && (!pool_.has_back_end() || fences_.is_attached(issuer))) {
+    const bool is_new = is_committed(current) && lines_[decode_slot(current).begin].is_new_object;
+    if (value == kNoValue && !is_new && (!pool_.has_back_end() || fences_.is_attached(issuer))) {
       value = lines[0].value;
       writer = lines[0].writer;
     }

@@ -41,6 +41,8 @@ class BlockChecker final : public PoolObserver {
     bool is_linked = false;
     // Since the segment was last free.
     bool is_allocated = false;
+    // Likewise: whether a publish, and no cleaner, has started an object in it.
+    bool is_new_object = false;
     bool is_damaged = false;
     // The line's offset within its object.
     std::uint32_t object_offset = 0;
@@ -53,6 +55,7 @@ class BlockChecker final : public PoolObserver {
     Duration free_time{};
   };
   struct TaskState {
+    Incarnation allocating_incarnation = Incarnation::none;
     bool is_in_section = false;
     std::uint64_t section_epoch = 0;
     // Known once the section has loaded a slot.

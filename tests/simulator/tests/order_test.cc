@@ -1,0 +1,171 @@
+// Ordered batches, snapshots and checks, under random schedules. Two scenarios also run without the
+// features that they test, and must then find a violation.
+#include <gmock/gmock.h>
+
+#include "simulator/campaign.h"
+#include "simulator/rack/rack.h"
+#include "simulator/run.h"
+
+namespace rackpool::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::array<Key, 4> kKeys{{{"t", "a"}, {"t", "b"}, {"t", "c"}, {"t", "d"}}};
+constexpr std::uint64_t kRoundCount = 12;
+
+struct Features {
+  bool orders_writes = true;
+  bool reads_snapshots = true;
+  bool checks_reads = true;
+};
+
+// The number in each of kKeys, which is 0 for an absent key, and its version.
+struct Counters {
+  Status load_values(Session& session, const Features& features) {
+    numbers = {};
+    std::array<Lookup, kKeys.size()> lookups;
+    for (std::size_t index = 0; index < kKeys.size(); ++index)
+      lookups[index] = {kKeys[index], std::as_writable_bytes(std::span(&numbers[index], 1))};
+    RACKPOOL_TRY(features.reads_snapshots ? session.get_snapshot(lookups)
+                                          : session.get_batch(lookups));
+    for (std::size_t index = 0; index < kKeys.size(); ++index)
+      versions[index] = lookups[index].result.value_or(ValueInfo{}).version;
+    return {};
+  }
+
+  std::array<std::uint64_t, kKeys.size()> numbers{};
+  std::array<Version, kKeys.size()> versions{};
+};
+
+Bytes get_bytes(const std::uint64_t& number) { return std::as_bytes(std::span(&number, 1)); }
+
+// Node 0 and node 1 each run it for every round, and node 2 calls `check` until they are done.
+using Writer = Status (*)(Session&, const Features&, std::size_t node_index, std::uint64_t round);
+using Checker = bool (*)(const Counters&);
+
+RunResult run_scenario(std::uint64_t seed, const Features& features, Writer write, Checker check) {
+  const Configuration configuration{.seed = seed,
+                                    .pool = {.pool_bytes = 64 * 4096,
+                                             .node_count = 3,
+                                             .index_capacity = 64,
+                                             .segment_bytes = 4096},
+                                    .cache_bytes = 1024,
+                                    .schedule = {.round_trip = 20us, .slow_step_percent = 20}};
+  return run_script(configuration, nullptr, [&](World& world) {
+    int running_count = 2;
+    const auto run_node = [&](Node& node) -> Status {
+      RACKPOOL_ASSIGN(session, node.open_session());
+      const std::size_t node_index = to_integer(node.get_id());
+      world.scheduler.sleep_for(200ms - world.scheduler.get_time());
+      for (std::uint64_t round = 1; node_index < 2 && round <= kRoundCount; ++round)
+        RACKPOOL_TRY(write(session, features, node_index, round));
+      running_count -= node_index < 2 ? 1 : 0;
+      for (Counters counters; node_index == 2 && running_count != 0;) {
+        RACKPOOL_TRY(counters.load_values(session, features));
+        if (!check(counters)) world.recorder.report_violation("order", "an impossible state");
+      }
+      return {};
+    };
+    Rack rack(world, [&](Rack& started_rack, NodeProcess& process) {
+      started_rack.start_application_task(process, "client", [&](Node& node) {
+        if (const Status status = run_node(node); !status)
+          world.recorder.report_violation("call", status.error().describe());
+      });
+    });
+    for (std::uint32_t id = 0; id < 3; ++id) rack.start_node(NodeId{id});
+    while (running_count != 0) world.scheduler.sleep_for(10ms);
+  });
+}
+
+std::vector<std::string> list_violations(const Features& features, Writer write, Checker check) {
+  std::vector<std::string> messages;
+  for (const FailedCase& failure :
+       run_campaign({.case_count = 100, .job_count = 2, .batch_size = 1}, [&](std::uint64_t seed) {
+         return run_scenario(seed, features, write, check).violation;
+       }).failures)
+    messages.push_back(failure.violation.message);
+  return messages;
+}
+
+// Node 0 raises the keys in order. Node 1 rewrites them unchanged, so that those writes lose races.
+Status raise_in_order(Session& session, const Features& features, std::size_t node_index,
+                      std::uint64_t round) {
+  std::vector<Write> writes;
+  Counters counters;
+  if (node_index == 1) RACKPOOL_TRY(counters.load_values(session, {.reads_snapshots = false}));
+  for (std::size_t index = 0; index < kKeys.size(); ++index) {
+    writes.push_back(node_index == 0 ? Write{.key = kKeys[index],
+                                             .value = get_bytes(round),
+                                             .follows_previous = features.orders_writes}
+                                     : Write{kKeys[index], get_bytes(counters.numbers[index]),
+                                             counters.versions[index]});
+  }
+  Status status = session.put_batch(writes);
+  return has_error(status, ErrorCode::conflict) ? Status() : status;
+}
+
+bool is_prefix_raised(const Counters& counters) {
+  return std::ranges::is_sorted(counters.numbers, std::greater()) &&
+         counters.numbers.front() - counters.numbers.back() <= 1;
+}
+
+// Each node holds its own key for a while, but only if the other does not. Node 0 erases its key
+// afterwards and node 1 sets it to 0, so both kinds of check occur.
+Status hold_exclusively(Session& session, const Features& features, std::size_t node_index,
+                        std::uint64_t round) {
+  const std::size_t other_index = 1 - node_index;
+  Counters counters;
+  RACKPOOL_TRY(counters.load_values(session, {.reads_snapshots = false}));
+  if (counters.numbers[other_index] != 0) return {};
+  std::array<Write, 2> writes{{{kKeys[node_index], get_bytes(round)},
+                               {.key = kKeys[other_index],
+                                .expected = counters.versions[other_index],
+                                .kind = Write::Kind::check}}};
+  const Status status = session.put_atomic(std::span(writes).first(features.checks_reads ? 2 : 1));
+  if (!status) return has_error(status, ErrorCode::conflict) ? Status() : status;
+  RACKPOOL_TRY(counters.load_values(session, {.reads_snapshots = false}));
+  Write release{.key = kKeys[node_index],
+                .kind = node_index == 0 ? Write::Kind::erase : Write::Kind::put};
+  return session.put_atomic({&release, 1});
+}
+
+bool has_one_holder(const Counters& counters) {
+  return counters.numbers[0] == 0 || counters.numbers[1] == 0;
+}
+
+// Node 0 moves a token between the first two keys, and node 1 between the last two.
+Status move_token(Session& session, const Features&, std::size_t node_index, std::uint64_t round) {
+  std::array<Write, 2> writes{
+      {{.key = kKeys[2 * node_index + round % 2], .kind = Write::Kind::erase},
+       {kKeys[2 * node_index + 1 - round % 2], get_bytes(round)}}};
+  return session.put_atomic(writes);
+}
+
+bool has_no_duplicate_token(const Counters& counters) {
+  return has_one_holder(counters) && (counters.numbers[2] == 0 || counters.numbers[3] == 0);
+}
+
+const auto kViolation = testing::EndsWith("an impossible state");
+
+TEST(OrderTest, SnapshotsSeeOrderedWritesInOrder) {
+  EXPECT_THAT(list_violations({}, raise_in_order, is_prefix_raised), testing::IsEmpty());
+  for (const Features& features : {Features{.orders_writes = false}, {.reads_snapshots = false}}) {
+    EXPECT_THAT(list_violations(features, raise_in_order, is_prefix_raised),
+                testing::Contains(kViolation));
+  }
+}
+
+TEST(OrderTest, ChecksPreventWriteSkew) {
+  EXPECT_THAT(list_violations({}, hold_exclusively, has_one_holder), testing::IsEmpty());
+  EXPECT_THAT(list_violations({.checks_reads = false}, hold_exclusively, has_one_holder),
+              testing::Contains(kViolation));
+}
+
+TEST(OrderTest, BatchSeesAnAtomicEraseWithItsPut) {
+  EXPECT_THAT(list_violations({.reads_snapshots = false}, move_token, has_no_duplicate_token),
+              testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace rackpool::simulation
