@@ -3,7 +3,8 @@
 option(RACKPOOL_FUZZ "Instrument the libraries and link the fuzzers; needs clang" OFF)
 find_package(ZLIB REQUIRED)
 
-set(fuzzed_libraries rackpool_core rackpool_pool_process rackpool_registry_names rackpool_image)
+set(fuzzed_libraries rackpool_core rackpool_pool_process rackpool_registry_names rackpool_image
+                     rackpool_gateway)
 if(RACKPOOL_FUZZ)
   foreach(library IN LISTS fuzzed_libraries)
     target_compile_options(${library} PUBLIC -fsanitize=fuzzer-no-link)
@@ -17,6 +18,7 @@ endif()
 set(frame_input_count 700000)
 set(layer_input_count 8500)
 set(pool_input_count 850)
+set(request_input_count 60000)
 set(table_input_count 800000)
 
 add_executable(write_fuzz_seeds write_seeds.cc ../image/layer_builder.cc)

@@ -61,7 +61,8 @@ def test_subdirectories_have_no_include_cycle():
 
 def test_only_the_core_can_reach_pool_memory():
     # Wild stores for fault injection, the pool process's address and credentials, DAX mounts,
-    # the state of a stopped pool's file, and the internal calls of the page cache and of exports.
+    # the state of a stopped pool's file, the internal calls of the page cache and of exports, and
+    # a socket's buffer.
     permitted = {"core/page_cache/pool_properties.h", "core/page_cache/single_flight.h",
                  "core/page_cache/link_watchdog.h",
                  "core/node/access.h", "core/fabric/transport/tcp/endpoint.h",
@@ -69,7 +70,7 @@ def test_only_the_core_can_reach_pool_memory():
                  "core/fabric/transport/native/device_alias.h",
                  "core/page_cache/page_pins.h", "core/page_cache/alias_flusher.h",
                  "core/pool/stored_pool.h", "core/pool/attached_nodes.h",
-                 "core/node/scan_amender.h"}
+                 "core/node/scan_amender.h", "core/fabric/transport/tcp/byte_queue.h"}
     layers = read_layers()
     # The pool process and the fencing of hosts are the other end of the fabric.
     clients = set(layers[layers.index("core/c_api"):]) - {"services/hosts", "services/pool_process"}

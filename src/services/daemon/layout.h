@@ -35,6 +35,9 @@ struct ProcessLayout {
   [[nodiscard]] std::filesystem::path get_metrics_address_file() const {
     return directory / "metrics.address";
   }
+  [[nodiscard]] std::filesystem::path get_gateway_address_file() const {
+    return directory / "gateway.address";
+  }
   [[nodiscard]] std::filesystem::path get_images_directory() const { return directory / "images"; }
   [[nodiscard]] std::filesystem::path get_mount_directory() const { return directory / "mount"; }
   [[nodiscard]] std::filesystem::path get_containers_directory() const {
@@ -57,6 +60,7 @@ struct ProcessLayout {
             get_control_socket(),
             get_snapshotter_socket(),
             get_metrics_address_file(),
+            get_gateway_address_file(),
             get_images_directory(),
             get_mount_directory(),
             get_containers_directory(),

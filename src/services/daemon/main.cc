@@ -24,6 +24,7 @@
 #include "core/node/access.h"
 #include "services/daemon/client.h"
 #include "services/daemon/disk_reserve.h"
+#include "services/daemon/gateway_metrics.h"
 #include "services/daemon/http_server.h"
 #include "services/daemon/image_handlers.h"
 #include "services/daemon/metric_sources.h"
@@ -195,6 +196,7 @@ class Daemon {
       }
     }
     RACKPOOL_TRY(start_snapshotter());
+    RACKPOOL_TRY(start_gateway());
     RACKPOOL_TRY(start_metrics());
     add_value_handlers(handlers_, node_);
     add_image_handlers(handlers_, image_services_);
@@ -205,6 +207,7 @@ class Daemon {
     disk_reserve.reset();
     serve_control_socket(listener.get(), stop_signal.get(), handlers_);
     spdlog::info("leaving the rack");
+    if (gateway_) gateway_->remove_socket_files();
     mount::mask_fuse_mount(layout_.get_mount_directory());
     return {};
   }
@@ -242,6 +245,24 @@ class Daemon {
       });
     });
     return {};
+  }
+
+  Status start_gateway() {
+    const std::filesystem::path address_file = layout_.get_gateway_address_file();
+    ::unlink(address_file.c_str());
+    if (settings_.gateway.addresses.empty()) return {};
+    RACKPOOL_ASSIGN(server, gateway::Server::start_server(node_, settings_.gateway));
+    gateway_ = std::move(server);
+    const std::vector<std::string> addresses = gateway_->get_addresses();
+    spdlog::info("serving the gateway at {}", fmt::join(addresses, " and "));
+    record_address(address_file, addresses.front());
+    return {};
+  }
+
+  // Only `status` reads the file, so a full disk must not stop the node.
+  static void record_address(const std::filesystem::path& path, const std::string& address) {
+    if (const Status status = write_private_file(path, address); !status)
+      spdlog::warn("{}", status.error().describe());
   }
 
   Status probe_lookup() {
@@ -299,6 +320,7 @@ class Daemon {
     metrics_.emplace(std::vector<Metrics::Source>{
         std::bind_front(write_core_metrics, std::ref(node_), location_),
         std::bind_front(&Daemon::write_host_metrics, this),
+        std::bind_front(write_gateway_metrics, gateway_.get()),
         std::bind_front(write_image_metrics, std::cref(image_services_)),
         std::bind_front(write_snapshotter_metrics,
                         std::cref(get_checked(snapshotter_).get_counters()))});
@@ -318,10 +340,7 @@ class Daemon {
     http_server_ = std::move(server);
     const std::string& address = http_server_->get_address();
     spdlog::info("serving metrics at http://{}/metrics", address);
-    // Only `status` reads the file, so a full disk must not stop the node.
-    if (const Status status = write_private_file(layout_.get_metrics_address_file(), address);
-        !status)
-      spdlog::warn("{}", status.error().describe());
+    record_address(layout_.get_metrics_address_file(), address);
     return {};
   }
 
@@ -334,6 +353,7 @@ class Daemon {
   std::optional<hosts::HostSupervisor> host_supervisor_;
   LazyImageServices image_services_;
   std::optional<snapshotter::Server> snapshotter_;
+  std::unique_ptr<gateway::Server> gateway_;
   std::optional<Metrics> metrics_;
   std::unique_ptr<HttpServer> http_server_;
   HandlerTable handlers_;

@@ -142,6 +142,36 @@ void add_node_fields(std::vector<SettingField>& fields, Settings& settings) {
                  {"registry.certificates_directory", &settings.registry.certificates_directory}});
 }
 
+void add_gateway_fields(std::vector<SettingField>& fields, gateway::Options& options) {
+  fields.insert(fields.end(),
+                {{"gateway.listen", &options.addresses, "--gateway-listen", kUpScope | kNodeScope,
+                  "HOST:PORT or /SOCKET on which a node serves Redis clients (default: none)"},
+                 {"gateway.certificate_file", &options.certificate_file},
+                 {"gateway.key_file", &options.key_file},
+                 {"gateway.max_connections", &options.max_connection_count},
+                 {"gateway.max_buffer_size", SizeTarget{&options.max_buffer_bytes}},
+                 {"gateway.threads_per_tenant", &options.max_tenant_thread_count}});
+}
+
+Status validate_gateway_options(const gateway::Options& options) {
+  for (const std::string& address : options.addresses) {
+    if (gateway::is_socket_path(address) || parse_address(address)) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("gateway.listen: '{}' is neither HOST:PORT nor the absolute "
+                                  "path of a Unix socket",
+                                  address));
+  }
+  if (options.certificate_file.empty() != options.key_file.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "set both gateway.certificate_file and gateway.key_file, or neither");
+  }
+  // A tenant gets at most half of each, and must be able to send one value.
+  if (options.max_connection_count >= 2 && options.max_buffer_bytes >= 8 * kMaxValueBytes)
+    return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "gateway.max_connections must be at least 2, and gateway.max_buffer_size 8MiB");
+}
+
 }  // namespace
 
 std::vector<SettingField> list_setting_fields(Settings& settings) {
@@ -150,6 +180,7 @@ std::vector<SettingField> list_setting_fields(Settings& settings) {
   add_transport_fields(fields, settings);
   add_failover_fields(fields, settings);
   add_node_fields(fields, settings);
+  add_gateway_fields(fields, settings.gateway);
   return fields;
 }
 
@@ -222,6 +253,7 @@ Status validate_settings(const Settings& settings) {
   RACKPOOL_TRY(check_address("pool.listen", settings.listen_address, ""));
   RACKPOOL_TRY(check_address("pool.address", settings.pool_address, ""));
   RACKPOOL_TRY(check_address("metrics.listen", settings.metrics_address, kMetricsDisabled));
+  RACKPOOL_TRY(validate_gateway_options(settings.gateway));
   RACKPOOL_TRY(settings.fence_agent.validate_settings());
   for (const auto& [host, options] : settings.registry.hosts) {
     // In containerd's settings, these names match other hosts.

@@ -9,6 +9,7 @@
 
 #include "rackpool/pool.h"
 #include "rackpool/result.h"
+#include "services/gateway/options.h"
 #include "services/hosts/fence_agent.h"
 #include "services/registry/client_options.h"
 #include "services/snapshotter/options.h"
@@ -45,6 +46,7 @@ struct Settings {
   std::filesystem::path fsdax_device;
   registry::ClientOptions registry;
   snapshotter::Options snapshotter;
+  gateway::Options gateway;
 
   // The keys that the file or a flag has set.
   std::set<std::string> explicit_keys;

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "services/gateway/tokens.h"
 #include "tools/cli/image_nodes.h"
 #include "tools/cli/parallel_sessions.h"
 #include "tools/cli/settings_options.h"
@@ -116,6 +117,7 @@ Result<UsageByTenant> count_values(Node& node) {
     return {};
   };
   RACKPOOL_TRY(run_parallel_sessions(node, count_part));
+  totals.erase(std::string(gateway::kTokenTenant));
   return totals;
 }
 

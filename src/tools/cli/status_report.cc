@@ -34,6 +34,7 @@ Json make_node_json(const daemon::RackLayout& rack, const NodeStatus& node) {
   const daemon::ProcessLayout layout = rack.get_node(node.id);
   const bool is_local = ::access(layout.directory.c_str(), F_OK) == 0;
   const Result<std::string> metrics_address = daemon::read_file(layout.get_metrics_address_file());
+  const Result<std::string> gateway_address = daemon::read_file(layout.get_gateway_address_file());
   return {{"id", node.id},
           {"state", daemon::get_state_name(node.state)},
           {"host", get_host_json(node.host, layout)},
@@ -41,6 +42,7 @@ Json make_node_json(const daemon::RackLayout& rack, const NodeStatus& node) {
           {"pid", get_process_id_json(layout)},
           {"snapshotter_socket", is_local ? Json(layout.get_snapshotter_socket()) : Json()},
           {"metrics_address", metrics_address ? Json(*metrics_address) : Json()},
+          {"gateway_address", gateway_address ? Json(*gateway_address) : Json()},
           {"is_revoked", node.is_revoked},
           {"is_quarantined", node.is_quarantined},
           {"quarantined_bytes", node.quarantined_bytes},

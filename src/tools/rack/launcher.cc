@@ -195,9 +195,11 @@ Status spawn_pool_process(const RackLayout& rack, Settings settings) {
   return record_pool_process(rack, settings);
 }
 
-// Nodes on one machine cannot share a port, so node N uses the given port plus N.
-Result<std::string> get_metrics_address(const std::string& first_address, std::uint32_t node_id) {
-  if (first_address == daemon::kMetricsDisabled) return first_address;
+// Nodes on one machine cannot share a port, so node N uses the given port plus N, or the socket
+// PATH.N.
+Result<std::string> get_node_address(const std::string& first_address, std::uint32_t node_id) {
+  if (first_address == daemon::kMetricsDisabled || node_id == 0) return first_address;
+  if (gateway::is_socket_path(first_address)) return concatenate(first_address, ".", node_id);
   RACKPOOL_ASSIGN(address, daemon::parse_address(first_address));
   return concatenate(address.host, ":", address.port == 0 ? 0 : address.port + node_id);
 }
@@ -248,10 +250,15 @@ Status start_all_processes(RackChange& change, Settings settings) {
   // The settings file may be that of a rack on several machines.
   settings.pool_address.clear();
   const std::string first_metrics_address = settings.metrics_address;
+  const std::vector<std::string> first_gateway_addresses = settings.gateway.addresses;
   std::vector<NodeId> node_ids;
   for (std::uint32_t id = 0; id < options.node_count; ++id) {
-    RACKPOOL_ASSIGN(metrics_address, get_metrics_address(first_metrics_address, id));
+    RACKPOOL_ASSIGN(metrics_address, get_node_address(first_metrics_address, id));
     settings.metrics_address = metrics_address;
+    for (std::size_t index = 0; index < first_gateway_addresses.size(); ++index) {
+      RACKPOOL_ASSIGN(address, get_node_address(first_gateway_addresses[index], id));
+      settings.gateway.addresses[index] = address;
+    }
     settings.node_id = id;
     RACKPOOL_TRY(
         change.create_process_files(rack.get_node(node_ids.emplace_back(NodeId{id})), settings));

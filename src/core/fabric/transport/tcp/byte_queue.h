@@ -14,6 +14,7 @@ class ByteQueue {
  public:
   [[nodiscard]] Bytes get_bytes() const { return {memory_.get() + begin_, end_ - begin_}; }
   [[nodiscard]] std::size_t get_size() const { return end_ - begin_; }
+  [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
 
   // Returns all free space after the queued bytes, which is at least `size` bytes.
   [[nodiscard]] MutableBytes reserve(std::size_t size) {

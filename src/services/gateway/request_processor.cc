@@ -1,0 +1,227 @@
+#include "services/gateway/request_processor.h"
+
+#include <fmt/format.h>
+
+namespace rackpool::gateway {
+namespace {
+
+using State = RequestParser::State;
+using Kind = Command::Kind;
+
+constexpr std::size_t kMaxMergedCounterCount = 64;
+
+// `name` has three lower-case letters.
+[[gnu::always_inline]] inline bool has_short_name(Arguments arguments, std::string_view name) {
+  const std::string_view word = arguments[0];
+  return word.size() == 3 && (word[0] | 0x20) == name[0] && (word[1] | 0x20) == name[1] &&
+         (word[2] | 0x20) == name[2];
+}
+
+void refuse_request(Client& client, std::string_view error) {
+  client.make_reply_writer().add_error(error);
+  if (client.queue) client.queue = CommandQueue{.is_aborted = true};
+}
+
+// As in Redis, a refused EXEC ends the transaction.
+void abort_exec(Client& client, std::string_view error) {
+  if (error.starts_with("ERR ")) error.remove_prefix(4);
+  client.make_reply_writer().add_error(
+      fmt::format("EXECABORT Transaction discarded because of: {}", error));
+  client.queue.reset();
+  client.clear_watches();
+}
+
+}  // namespace
+
+[[gnu::always_inline]] inline bool RequestProcessor::parse_next_array(std::string_view input,
+                                                                      std::size_t position) {
+  input.remove_prefix(position);
+  return input.starts_with('*') && parser_.parse_request(input, kTenantLimits) == State::complete &&
+         !parser_.get_arguments().empty();
+}
+
+bool RequestProcessor::collect_reads(Client& client, std::string_view input) {
+  std::size_t position = 0;
+  do {
+    const Arguments arguments = parser_.get_arguments();
+    if (arguments.size() != 2 || !has_short_name(arguments, "get")) break;
+    position += parser_.get_consumed_bytes();
+    reads_.add_read(client, arguments[1], position);
+  } while (!reads_.is_full() && parse_next_array(input, position));
+  return position != 0;
+}
+
+// Any unusual time takes the general path, which has the exact errors.
+std::optional<ExpiryTime> RequestProcessor::get_write_expiry() {
+  const Arguments arguments = parser_.get_arguments();
+  if (!has_short_name(arguments, "set")) return std::nullopt;
+  if (arguments.size() == 3) return ExpiryTime::never;
+  if (arguments.size() != 5) return std::nullopt;
+  const bool is_in_seconds = is_keyword(arguments[3], "ex");
+  const std::int64_t time = parse_decimal(arguments[4]).value_or(0);
+  if ((!is_in_seconds && !is_keyword(arguments[3], "px")) || time <= 0 || time > INT32_MAX)
+    return std::nullopt;
+  const Result<ExpiryTime> expiry =
+      session_->compute_expiry(std::chrono::milliseconds(time) * (is_in_seconds ? 1000 : 1));
+  return expiry ? std::optional(*expiry) : std::nullopt;
+}
+
+bool RequestProcessor::collect_writes(Client& client, std::string_view input) {
+  std::size_t position = 0;
+  do {
+    const std::optional<ExpiryTime> expiry = get_write_expiry();
+    if (!expiry) break;
+    const Arguments arguments = parser_.get_arguments();
+    position += parser_.get_consumed_bytes();
+    writes_.add_write(client, arguments[1], arguments[2], *expiry, position);
+  } while (!writes_.is_full() && parse_next_array(input, position));
+  return position != 0;
+}
+
+void RequestProcessor::execute_batches() {
+  if (session_ == nullptr) return;
+  command_count_ += writes_.execute_writes(*session_);
+  command_count_ += reads_.execute_reads(*session_);
+}
+
+std::string RequestProcessor::check_request(const Client& client, const Command* command,
+                                            Arguments arguments) {
+  if (command == nullptr) return format_unknown_command_error(arguments);
+  if (!command->accepts_count(arguments.size())) return format_arity_error(command->name);
+  if (!client.is_authenticated() && command->kind != Kind::handshake)
+    return "NOAUTH Authentication required.";
+  if (client.queue && command->name != "quit" &&
+      (command->kind == Kind::connection || command->kind == Kind::handshake))
+    return "ERR Command not allowed inside a transaction";
+  return {};
+}
+
+void RequestProcessor::queue_request(Client& client, Arguments arguments) {
+  CommandQueue& queue = *client.queue;
+  if (!queue.is_aborted) encode_request(arguments, queue.requests);
+  if (queue.requests.get_size() > kTenantLimits.max_request_bytes) {
+    return refuse_request(client, fmt::format("ERR the transaction exceeds {} bytes",
+                                              kTenantLimits.max_request_bytes));
+  }
+  ++queue.command_count;
+  client.make_reply_writer().add_status("QUEUED");
+}
+
+// Unlike an atomic erase, it works in a full pool and on damaged values.
+void RequestProcessor::erase_singly(Call& call) {
+  const Result<Session*> session = call.store.get_session();
+  if (!session) return call.fail_with_error(session.error());
+  std::int64_t erased_count = 0;
+  for (const std::string_view key : call.arguments.subspan(1)) {
+    Status status = (*session)->erase(call.store.make_key(key));
+    erased_count += status ? 1 : 0;
+    if (status || has_error(status, ErrorCode::not_found)) continue;
+    Error& error = status.error();
+    if (erased_count != 0)
+      error.message = fmt::format("{}; {} keys were erased before", error.describe(), erased_count);
+    return call.fail_with_error(error);
+  }
+  call.reply.add_integer(erased_count);
+}
+
+void RequestProcessor::execute_value_command(Call& call, const Command& command,
+                                             std::string_view input) {
+  const std::size_t first_bytes = parser_.get_consumed_bytes();
+  const bool is_erase = command.name == "del" || command.name == "unlink";
+  if (is_erase &&
+      (call.arguments.size() == 2 || call.arguments.size() > 1 + kMaxAtomicWriteCount)) {
+    erase_singly(call);
+    return call.client.take_requests(1, first_bytes);
+  }
+  std::size_t count = 1;
+  std::size_t position = first_bytes;
+  ByteQueue encoded;
+  if (parser_.is_inline()) {
+    encode_request(call.arguments, encoded);
+  } else if (command.kind == Kind::counter) {
+    for (const std::string_view key = call.arguments[1];
+         count < kMaxMergedCounterCount && parse_next_array(input, position); ++count) {
+      const Arguments next = parser_.get_arguments();
+      const Command* const next_command = find_command(next[0]);
+      if (next_command == nullptr || next_command->kind != Kind::counter ||
+          !next_command->accepts_count(next.size()) || next[1] != key)
+        break;
+      position += parser_.get_consumed_bytes();
+    }
+  }
+  const Status status = execute_atomically(
+      call.client, store_,
+      encoded.get_size() != 0 ? to_text(encoded.get_bytes()) : input.substr(0, position));
+  if (is_erase && (has_error(status, ErrorCode::full) || has_error(status, ErrorCode::corrupt))) {
+    erase_singly(call);
+  } else if (!status) {
+    for (std::size_t index = 0; index < count; ++index) call.fail_with_error(status.error());
+  }
+  command_count_ += count - 1;
+  call.client.take_requests(count, position);
+}
+
+void RequestProcessor::execute_request(Client& client, std::string_view input) {
+  ++command_count_;
+  Call call{parser_.get_arguments(), client, store_, client.make_reply_writer()};
+  const Command* const command = find_command(call.arguments[0]);
+  if (const std::string error = check_request(client, command, call.arguments); !error.empty()) {
+    command != nullptr && command->name == "exec" ? abort_exec(client, error)
+                                                  : refuse_request(client, error);
+  } else if (client.queue && command->kind != Kind::control && command->kind != Kind::handshake) {
+    queue_request(client, call.arguments);
+  } else if (command->kind == Kind::value || command->kind == Kind::counter) {
+    return execute_value_command(call, *command, input);
+  } else {
+    // An authentication may replace the session.
+    if (command->kind == Kind::handshake) execute_batches();
+    command->execute(call);
+    if (command->kind == Kind::handshake) session_ = store_.get_session().value_or(nullptr);
+  }
+  client.take_requests(1, parser_.get_consumed_bytes());
+}
+
+void RequestProcessor::run_step(Client& client) {
+  const std::string_view input = to_text(client.input.get_bytes());
+  const bool is_discarding = !client.remainder.is_empty();
+  const RequestLimits& limits = client.is_authenticated() ? kTenantLimits : kUnauthenticatedLimits;
+  const State state = is_discarding ? parser_.discard_remainder(input, client.remainder)
+                                    : parser_.parse_request(input, limits);
+  if (state == State::complete && !is_discarding && !parser_.get_arguments().empty()) [[likely]] {
+    const bool may_batch = !std::exchange(client.reads_singly, false) && session_ != nullptr &&
+                           !client.queue && !parser_.is_inline();
+    if (!may_batch || !(collect_reads(client, input) || collect_writes(client, input)))
+      return execute_request(client, input);
+    if (reads_.is_full() || writes_.is_full()) execute_batches();
+    return;
+  }
+  if (state == State::malformed || (state == State::oversized && !client.is_authenticated())) {
+    ++store_.get_directory().get_counters().dropped_connection_count;
+    return client.close_with_error(parser_.get_error());
+  }
+  if (state == State::oversized) {
+    refuse_request(client, parser_.get_error());
+    client.remainder = parser_.get_remainder();
+  }
+  if (const std::size_t bytes = parser_.get_consumed_bytes(); bytes != 0)
+    client.take_requests(1, bytes);
+  if (state == State::incomplete) client.has_request = false;
+}
+
+void RequestProcessor::process_requests(std::span<Client* const> clients, TimePoint deadline) {
+  session_ = store_.get_session().value_or(nullptr);
+  pending_clients_.assign(clients.begin(), clients.end());
+  for (bool is_first_round = true;; is_first_round = false) {
+    std::erase_if(pending_clients_,
+                  [this](const Client* client) { return !can_continue(*client); });
+    if (pending_clients_.empty() ||
+        (!is_first_round && std::chrono::steady_clock::now() >= deadline))
+      break;
+    for (Client* client : pending_clients_) run_step(*client);
+    execute_batches();
+  }
+  if (command_count_ != 0)
+    store_.get_directory().get_counters().command_count += std::exchange(command_count_, 0);
+}
+
+}  // namespace rackpool::gateway

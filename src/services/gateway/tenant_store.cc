@@ -1,0 +1,46 @@
+#include "services/gateway/tenant_store.h"
+
+#include "core/base/errors.h"
+
+namespace rackpool::gateway {
+
+// The session may be that of an earlier incarnation.
+Result<std::vector<TokenHash>> TenantStore::read_tokens(std::string_view tenant) {
+  if (session_) {
+    Result<std::vector<TokenHash>> tokens = load_tokens(*session_, tenant);
+    if (!has_error(tokens, ErrorCode::fenced)) return tokens;
+    session_.reset();
+  }
+  RACKPOOL_ASSIGN(session, node_.open_session(Duration()));
+  return load_tokens(session_.emplace(std::move(session)), tenant);
+}
+
+void TenantStore::refresh_tokens(TimePoint now) {
+  if (now < refresh_time_ || tenant_->name.empty()) return;
+  Result<std::vector<TokenHash>> tokens = read_tokens(tenant_->name);
+  if (tokens) refresh_time_ = now + kTokenCacheDuration;
+  if (tokens && (!tokens_ || *tokens != *tokens_)) ++token_serial_;
+  tokens_ = std::move(tokens);
+}
+
+bool TenantStore::is_revoked(Client& client) const {
+  if (!tokens_ || client.token_serial == token_serial_) return false;
+  if (std::ranges::find(*tokens_, client.token) == tokens_->end()) return true;
+  client.token_serial = token_serial_;
+  return false;
+}
+
+Result<Session*> TenantStore::get_session() {
+  if (!tokens_) return tl::unexpected(tokens_.error());
+  if (!session_) return make_error(ErrorCode::fenced, "the node has not rejoined the rack yet");
+  return &*session_;
+}
+
+void TenantStore::record_failure(const Error& error) {
+  ++directory_.get_counters().failed_command_count;
+  if (error.code == ErrorCode::fenced || error.code == ErrorCode::outcome_unknown ||
+      error.code == ErrorCode::unavailable)
+    expire_tokens();
+}
+
+}  // namespace rackpool::gateway

@@ -1,0 +1,45 @@
+// One thread's access to one tenant's values, which ends when its tokens cannot be verified.
+#pragma once
+
+#include "core/base/runtime.h"
+#include "rackpool/node.h"
+#include "services/gateway/client.h"
+
+namespace rackpool::gateway {
+
+// One thread uses it at a time. No call waits for a rejoin.
+class TenantStore {
+ public:
+  TenantStore(Node& node, TenantDirectory& directory, std::shared_ptr<Tenant> tenant)
+      : node_(node), directory_(directory), tenant_(std::move(tenant)) {}
+
+  [[nodiscard]] Tenant& get_tenant() const { return *tenant_; }
+  [[nodiscard]] TenantDirectory& get_directory() const { return directory_; }
+  // The only source of a client's keys.
+  [[nodiscard]] Key make_key(std::string_view name) const { return {tenant_->name, name}; }
+
+  // Call it after receiving requests, with a later `now`, and before executing them.
+  void refresh_tokens(TimePoint now);
+  // Makes the next refresh read the tokens, which may lack a new one.
+  void expire_tokens() { refresh_time_ = {}; }
+  // False while the tokens cannot be read, since `get_session` then fails.
+  [[nodiscard]] bool is_revoked(Client& client) const;
+  [[nodiscard]] Result<std::vector<TokenHash>> read_tokens(std::string_view tenant);
+
+  // Fails if the last refresh has failed.
+  [[nodiscard]] Result<Session*> get_session();
+  // Counts a command that the pool has failed, and prepares a new session after a fence.
+  void record_failure(const Error& error);
+
+ private:
+  Node& node_;
+  TenantDirectory& directory_;
+  std::shared_ptr<Tenant> tenant_;
+  std::optional<Session> session_;
+  Result<std::vector<TokenHash>> tokens_ = make_error(ErrorCode::unavailable);
+  // Rises with each change of `tokens_`.
+  std::uint64_t token_serial_ = 0;
+  TimePoint refresh_time_{};
+};
+
+}  // namespace rackpool::gateway

@@ -1,0 +1,36 @@
+// The passwords of the gateway's tenants. The pool holds only their hashes, as one value for each
+// tenant, which belongs to kTokenTenant.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rackpool/session.h"
+
+namespace rackpool::gateway {
+
+// No token can be created for it, and no command-line argument or Kubernetes name can spell it.
+inline constexpr std::string_view kTokenTenant{"\0tokens", 7};
+// A gateway trusts the hashes that it has read for this long, from the start of that read.
+inline constexpr Duration kTokenCacheDuration = std::chrono::milliseconds(250);
+inline constexpr std::size_t kMaxTokenCount = 100;
+
+// A password has 256 random bits, so one round of SHA-256 suffices.
+using TokenHash = std::array<unsigned char, 32>;
+
+[[nodiscard]] TokenHash hash_password(std::string_view password);
+// Returns 12 hexadecimal digits, which name the token and are no secret.
+[[nodiscard]] std::string format_token_id(const TokenHash& hash);
+
+// Returns the oldest first, and none for a name that no tenant can have.
+[[nodiscard]] Result<std::vector<TokenHash>> load_tokens(Session& session, std::string_view tenant);
+// Returns the password. The tenant's other tokens stay valid.
+[[nodiscard]] Result<std::string> create_token(Session& session, std::string_view tenant);
+// Revokes the token with `id`, or else all of the tenant's. On return, no gateway executes a
+// further request of their connections. Fails with `not_found` if there is no such token.
+[[nodiscard]] Status revoke_tokens(Session& session, std::string_view tenant,
+                                   const std::optional<std::string>& id);
+
+}  // namespace rackpool::gateway

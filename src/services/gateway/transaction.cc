@@ -1,0 +1,211 @@
+#include "services/gateway/transaction.h"
+
+#include "core/base/backoff.h"
+#include "core/base/errors.h"
+
+namespace rackpool::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The first load of a value has room for this much, unless there are many keys.
+constexpr std::size_t kInitialValueBytes = 1024;
+constexpr std::size_t kInitialTotalBytes = 64 << 10;
+// Of the values that one transaction loads, and of those in its reply.
+constexpr std::size_t kMaxTotalBytes = kTenantLimits.max_request_bytes;
+constexpr std::size_t kMaxKeyCount = kTenantLimits.max_argument_count;
+// Less is not worth a charge, and is never refused.
+constexpr std::size_t kMinChargedBytes = 256 << 10;
+constexpr int kImmediateRetryCount = 4;
+constexpr Duration kConflictTimeout = 5s;
+
+}  // namespace
+
+Transaction::Entry& Transaction::get_entry(std::string_view key) {
+  if (!entries_.empty() && entries_.back().key == key) return entries_.back();
+  // Most commands have one key, which needs no index.
+  if (entries_.size() == 1) entry_indexes_.emplace(entries_[0].key, 0);
+  if (const auto index = entry_indexes_.find(key); index != entry_indexes_.end())
+    return entries_[index->second];
+  if (entries_.size() == kMaxKeyCount) {
+    status_ = make_error(ErrorCode::invalid_argument,
+                         concatenate("the transaction has more than ", kMaxKeyCount, " keys"));
+    return entries_.back();
+  }
+  if (!entries_.empty()) entry_indexes_.emplace(key, entries_.size());
+  return entries_.emplace_back(Entry{key});
+}
+
+const std::optional<Transaction::Value>& Transaction::read_entry(std::string_view key,
+                                                                 bool needs_bytes) {
+  Entry& entry = get_entry(key);
+  if (entry.is_written) return entry.written;
+  needs_load_ |= !entry.is_read || (needs_bytes && !entry.needs_bytes);
+  entry.is_read = true;
+  entry.needs_bytes |= needs_bytes;
+  return entry.stored;
+}
+
+std::optional<Transaction::Value> Transaction::find_value(std::string_view key) {
+  const std::optional<Value>& value = read_entry(key, true);
+  reply_bytes_ += value ? value->bytes.size() : 0;
+  if (status_) status_ = reserve_memory(loaded_values_.get_size());
+  return status_ ? value : std::nullopt;
+}
+
+std::optional<ExpiryTime> Transaction::find_expiry(std::string_view key) {
+  const std::optional<Value>& value = read_entry(key, false);
+  return value ? std::optional(value->expiry) : std::nullopt;
+}
+
+Version Transaction::find_version(std::string_view key) {
+  read_entry(key, false);
+  return get_entry(key).version;
+}
+
+void Transaction::put_value(std::string_view key, Value value) {
+  Entry& entry = get_entry(key);
+  entry.is_written = true;
+  entry.written = value;
+}
+
+bool Transaction::erase_value(std::string_view key) {
+  if (!read_entry(key, false)) return false;
+  Entry& entry = get_entry(key);
+  entry.is_written = true;
+  entry.written.reset();
+  return true;
+}
+
+std::string_view Transaction::keep_bytes(std::string bytes) {
+  reply_bytes_ += sizeof(std::string) + bytes.size();
+  return *kept_bytes_.emplace_back(std::make_unique<std::string>(std::move(bytes)));
+}
+
+ExpiryTime Transaction::compute_expiry(Duration time_to_live) {
+  const Result<ExpiryTime> expiry = session_->compute_expiry(time_to_live);
+  if (!expiry) status_ = tl::unexpected(expiry.error());
+  return expiry.value_or(ExpiryTime::never);
+}
+
+Duration Transaction::get_time_to_live(ExpiryTime expiry) {
+  return session_->get_time_to_live(expiry);
+}
+
+Status Transaction::reserve_memory(std::size_t loaded_bytes) {
+  if (std::max(loaded_bytes, reply_bytes_) > kMaxTotalBytes) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("the values of the reply exceed ", kMaxTotalBytes, " bytes"));
+  }
+  const std::size_t bytes = loaded_bytes + reply_bytes_;
+  if (bytes < kMinChargedBytes || charge_.try_set_amount(bytes)) return {};
+  return make_error(ErrorCode::full, "the tenant is at its share of gateway.max_buffer_size");
+}
+
+// A value's size is known only from a lookup, so it repeats until each value has fit its buffer.
+Status Transaction::load_entries() {
+  const std::size_t initial_bytes =
+      std::min(kInitialValueBytes, kInitialTotalBytes / entries_.size());
+  std::vector<Lookup> lookups;
+  for (bool has_fit = false; !std::exchange(has_fit, true);) {
+    std::size_t total_bytes = 0;
+    for (Entry& entry : entries_) {
+      if (entry.needs_bytes) entry.buffer_bytes = std::max(entry.buffer_bytes, initial_bytes);
+      total_bytes += entry.buffer_bytes;
+    }
+    RACKPOOL_TRY(reserve_memory(total_bytes));
+    loaded_values_.truncate(0);
+    MutableBytes space = loaded_values_.extend(total_bytes);
+    lookups.clear();
+    for (const Entry& entry : entries_) {
+      if (!entry.is_read) continue;
+      lookups.push_back({store_.make_key(entry.key), space.first(entry.buffer_bytes)});
+      space = space.subspan(entry.buffer_bytes);
+    }
+    RACKPOOL_TRY(session_->get_snapshot(lookups));
+    auto lookup = lookups.begin();
+    for (Entry& entry : entries_) {
+      if (!entry.is_read) continue;
+      auto& [key, output, offset, result] = *lookup++;
+      entry.stored.reset();
+      entry.version = kAbsent;
+      if (has_error(result, ErrorCode::not_found)) continue;
+      RACKPOOL_TRY(result);
+      entry.stored = Value{to_text(output).substr(0, result->size), result->expiry};
+      entry.version = result->version;
+      if (!entry.needs_bytes || result->size <= output.size()) continue;
+      // A value that keeps growing causes few repetitions.
+      entry.buffer_bytes = std::min(std::max(result->size, 2 * output.size()), kMaxValueBytes);
+      has_fit = false;
+    }
+  }
+  return {};
+}
+
+Status Transaction::commit_entry(const Entry& entry) {
+  const Key key = store_.make_key(entry.key);
+  const std::optional<Version> expected =
+      entry.is_read ? std::optional(entry.version) : std::nullopt;
+  if (entry.written) {
+    return session_->put(key, to_bytes(entry.written->bytes), expected, entry.written->expiry)
+        .map([](Version) {});
+  }
+  Status status = session_->erase(key, expected);
+  if (!has_error(status, ErrorCode::not_found)) return status;
+  return entry.stored ? make_error(ErrorCode::conflict) : Status();
+}
+
+Status Transaction::commit_writes() {
+  if (std::ranges::none_of(entries_, &Entry::is_written)) return {};
+  if (entries_.size() == 1) return commit_entry(entries_[0]);
+  if (entries_.size() > kMaxAtomicWriteCount) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate("an atomic write may access ", kMaxAtomicWriteCount,
+                    " keys, but this one accesses ", entries_.size(), "; nothing was executed"));
+  }
+  std::vector<Write> writes;
+  for (const Entry& entry : entries_) {
+    if (!entry.is_read && !entry.is_written) continue;
+    Write& write = writes.emplace_back(Write{store_.make_key(entry.key)});
+    if (entry.is_read) write.expected = entry.version;
+    if (entry.written) {
+      write.value = to_bytes(entry.written->bytes);
+      write.expiry = entry.written->expiry;
+    } else {
+      write.kind = entry.is_written ? Write::Kind::erase : Write::Kind::check;
+    }
+  }
+  return session_->put_atomic(writes);
+}
+
+Status Transaction::run_commands(const std::function<void()>& run) {
+  RACKPOOL_ASSIGN(session, store_.get_session());
+  session_ = session;
+  Runtime& runtime = get_system_runtime();
+  Backoff backoff(runtime, 4us, 1ms);
+  TimePoint deadline = TimePoint::max();
+  for (int conflict_count = 0;;) {
+    for (Entry& entry : entries_) {
+      entry.is_written = false;
+      entry.written.reset();
+    }
+    kept_bytes_.clear();
+    reply_bytes_ = 0;
+    run();
+    RACKPOOL_TRY(status_);
+    if (!std::exchange(needs_load_, false)) {
+      Status status = commit_writes();
+      if (!has_error(status, ErrorCode::conflict)) return status;
+      if (++conflict_count > kImmediateRetryCount) {
+        deadline = std::min(deadline, runtime.get_time() + kConflictTimeout);
+        if (runtime.get_time() >= deadline)
+          return make_error(ErrorCode::timeout, "other clients kept changing the keys");
+        backoff.sleep();
+      }
+    }
+    RACKPOOL_TRY(load_entries());
+  }
+}
+
+}  // namespace rackpool::gateway

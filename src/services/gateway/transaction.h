@@ -1,0 +1,82 @@
+// Makes any sequence of reads and writes of one tenant's keys take effect at one instant.
+//
+// The commands run on private copies. Their first run only finds out which keys they read. Those
+// are loaded as a snapshot, the commands run again, and their writes are published on the condition
+// that no key that they have read has changed. After a conflict, it loads and runs again.
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+
+#include "services/gateway/tenant_store.h"
+
+namespace rackpool::gateway {
+
+// One object serves one call of `run_commands`.
+class Transaction {
+ public:
+  struct Value {
+    std::string_view bytes;
+    ExpiryTime expiry = ExpiryTime::never;
+  };
+
+  explicit Transaction(TenantStore& store)
+      : store_(store), charge_(store.get_tenant().buffer_bytes) {}
+
+  // Calls `run` until the reads and writes of its last call have taken effect. After an error, none
+  // of them has, unless that is `outcome_unknown`.
+  [[nodiscard]] Status run_commands(const std::function<void()>& run);
+
+  // The rest is for `run`. A failure there, such as of an invalid key, fails `run_commands`.
+  // Each call counts the value towards the size limit of the reply.
+  [[nodiscard]] std::optional<Value> find_value(std::string_view key);
+  // Returns nullopt for an absent key. Neither of these two loads the value's bytes.
+  [[nodiscard]] std::optional<ExpiryTime> find_expiry(std::string_view key);
+  // As before the first write of `run`.
+  [[nodiscard]] Version find_version(std::string_view key);
+  // The bytes of `key` and `value` must outlive `run_commands`, or come from `keep_bytes`.
+  void put_value(std::string_view key, Value value);
+  // Returns whether the key had a value.
+  bool erase_value(std::string_view key);
+  [[nodiscard]] std::string_view keep_bytes(std::string bytes);
+  [[nodiscard]] ExpiryTime compute_expiry(Duration time_to_live);
+  [[nodiscard]] Duration get_time_to_live(ExpiryTime expiry);
+
+ private:
+  struct Entry {
+    std::string_view key;
+    // What the commands have asked for in any run.
+    bool is_read = false;
+    bool needs_bytes = false;
+    // Set by a load.
+    std::optional<Value> stored;
+    Version version = kAbsent;
+    std::size_t buffer_bytes = 0;
+    // Of the current run. `written` is empty for an erase.
+    bool is_written = false;
+    std::optional<Value> written;
+  };
+
+  Entry& get_entry(std::string_view key);
+  const std::optional<Value>& read_entry(std::string_view key, bool needs_bytes);
+  Status load_entries();
+  // Fails with `conflict` if the commands must run again.
+  Status commit_writes();
+  Status commit_entry(const Entry& entry);
+  // Charges `loaded_bytes` and the reply to the tenant.
+  Status reserve_memory(std::size_t loaded_bytes);
+
+  TenantStore& store_;
+  Session* session_ = nullptr;
+  Charge charge_;
+  std::vector<Entry> entries_;
+  std::unordered_map<std::string_view, std::size_t> entry_indexes_;
+  ByteQueue loaded_values_;
+  // Of the current run.
+  Status status_;
+  bool needs_load_ = false;
+  std::size_t reply_bytes_ = 0;
+  std::vector<std::unique_ptr<std::string>> kept_bytes_;
+};
+
+}  // namespace rackpool::gateway

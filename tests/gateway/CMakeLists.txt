@@ -1,0 +1,1 @@
+rackpool_add_test_program(gateway_tests rackpool_gateway)

@@ -1,0 +1,222 @@
+// Another node acts at each round trip of a command in turn, or the command's node is cut off
+// there.
+#include "core/base/errors.h"
+#include "core/fabric/cache/emulated_port.h"
+#include "core/fabric/executor/exchange_chain.h"
+#include "core/node/access.h"
+#include "core/rack_fixture.h"
+#include "gateway/socketless_client.h"
+
+namespace rackpool::gateway {
+namespace {
+
+using testing::AnyOf;
+using testing::AnyOfArray;
+using testing::StartsWith;
+
+// Calls `action` once, before the step that `remaining_step_count` selects. Only the steps of the
+// thread that owns it count. A step is one word operation or one line.
+struct Interruption {
+  int remaining_step_count = -1;
+  std::function<void(Link&)> action;
+};
+thread_local Interruption interruption;
+
+class InterruptedLink final : public Link {
+ public:
+  explicit InterruptedLink(std::unique_ptr<Link> link) : link_(std::move(link)) {}
+
+  [[nodiscard]] Incarnation get_incarnation() const override { return link_->get_incarnation(); }
+  void execute(std::span<WordOperation> operations) override {
+    ExchangeChain chain;
+    for (WordOperation& operation : operations) {
+      take_step();
+      chain.execute_operation(operation,
+                              [&](WordOperation& plain) { link_->execute({&plain, 1}); });
+    }
+  }
+  // It reads them backwards, except for the last one.
+  void read_lines(std::span<const LineRead> reads) override {
+    for (std::size_t index = 1; index <= reads.size(); ++index) {
+      take_step();
+      link_->read_lines(
+          reads.subspan(index == reads.size() ? index - 1 : reads.size() - 1 - index, 1));
+    }
+  }
+  void write_lines(std::span<const LineWrite> writes) override { link_->write_lines(writes); }
+  void revoke(std::span<const Incarnation> incarnations) override { link_->revoke(incarnations); }
+  void detach() override { link_->detach(); }
+  void register_thread() override { link_->register_thread(); }
+
+ private:
+  void take_step() {
+    if (interruption.remaining_step_count >= 0 && interruption.remaining_step_count-- == 0)
+      interruption.action(*link_);
+  }
+
+  std::unique_ptr<Link> link_;
+};
+
+class InterruptedFabric final : public EmulatedFabric {
+ public:
+  explicit InterruptedFabric(std::shared_ptr<Fabric> fabric) : fabric_(std::move(fabric)) {}
+
+  [[nodiscard]] const Geometry& get_geometry() const override { return fabric_->get_geometry(); }
+  Result<std::unique_ptr<Link>> attach(const AttachOptions& options) override {
+    RACKPOOL_ASSIGN(link, fabric_->attach(options));
+    return std::make_unique<InterruptedLink>(std::move(link));
+  }
+  Result<std::unique_ptr<Link>> open_inspection_link() override {
+    return fabric_->open_inspection_link();
+  }
+  Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override {
+    return fabric_->inject_fault(node_id, fault, amount);
+  }
+
+ private:
+  std::shared_ptr<Fabric> fabric_;
+};
+
+// Returns the words of `replies`, without the sizes of bulk strings and arrays.
+std::string summarize_replies(const std::string& replies) {
+  std::istringstream lines(replies);
+  std::string summary;
+  for (std::string line; std::getline(lines, line, '\r'); lines.ignore()) {
+    if (line == "$-1" || line == "*-1") line = "nil";
+    if (line[0] != '$' && line[0] != '*') summary += (summary.empty() ? "" : " ") + line;
+  }
+  return summary;
+}
+
+class InterleavingTest : public test::RackFixture {
+ protected:
+  void SetUp() override {
+    // No stall of the machine may fence a node.
+    create_rack(
+        {.renew_deadline = std::chrono::seconds(30), .lease_duration = std::chrono::seconds(60)});
+    const auto open_pool = [this]() -> Result<std::shared_ptr<Fabric>> {
+      RACKPOOL_ASSIGN(fabric, open_fabric({directory_}));
+      return std::make_shared<InterruptedFabric>(std::move(fabric));
+    };
+    node_ =
+        get_or_throw(detail::Access::join(open_pool, get_system_runtime(), {.node_id = NodeId{0}}));
+    other_node_ = join_node(1);
+  }
+
+  // Runs `commands` once for each of their steps, after `setup`, with `interrupt` before that step.
+  // `check` receives their replies.
+  void run_at_each_step(const std::vector<std::string>& setup,
+                        const std::vector<std::string>& commands,
+                        const std::function<void(Link&)>& interrupt,
+                        const std::function<void(const std::string&)>& check) {
+    for (int step = 0;; ++step) {
+      SCOPED_TRACE(step);
+      other_client_.emplace(*other_node_, std::to_string(++tenant_count_));
+      run_on_other_node(setup);
+      SocketlessClient client(*node_, std::to_string(tenant_count_));
+      ASSERT_TRUE(wait_until([&] { return client.run_pipeline({"GET none"}) == "$-1\r\n"; }));
+      interruption = {step, interrupt};
+      const std::string replies = summarize_replies(client.run_pipeline(commands));
+      if (std::exchange(interruption.remaining_step_count, -1) >= 0) return;
+      check(replies);
+    }
+  }
+  std::string run_on_other_node(const std::vector<std::string>& commands) {
+    return summarize_replies(other_client_->run_pipeline(commands));
+  }
+
+  std::optional<Node> node_;
+  std::optional<Node> other_node_;
+  std::optional<SocketlessClient> other_client_;
+  int tenant_count_ = 0;
+};
+
+TEST_F(InterleavingTest, PipelinedGetsTakeEffectInOrder) {
+  run_at_each_step(
+      {"SET a 0", "SET c 0"}, {"GET a", "GET b", "GET c"},
+      [&](Link&) { run_on_other_node({"SET c 11", "SET b 1", "SET a 1"}); },
+      [](const std::string& replies) {
+        EXPECT_THAT(replies, AnyOf("0 nil 0", "0 nil 11", "0 1 11", "1 1 11"));
+      });
+}
+
+TEST_F(InterleavingTest, MgetSeesOneInstantOfSingleWrites) {
+  run_at_each_step(
+      {"SET a 0", "SET c 0"}, {"MGET a b c"},
+      [&](Link&) { run_on_other_node({"SET c 1", "SET b 1", "DEL a"}); },
+      [](const std::string& replies) { EXPECT_THAT(replies, AnyOf("0 nil 0", "nil 1 1")); });
+}
+
+TEST_F(InterleavingTest, PipelinedSetsTakeEffectInOrder) {
+  const std::vector<std::string> states{"0 nil 0", "1 nil 0", "1 1 0", "2 1 0", "2 1 1"};
+  run_at_each_step(
+      {"SET a 0", "SET c 0"}, {"SET a 1", "SET b 1", "SET a 2", "SET c 1"},
+      [&](Link&) { EXPECT_THAT(run_on_other_node({"MGET a b c"}), AnyOfArray(states)); },
+      [&](const std::string&) { EXPECT_EQ(run_on_other_node({"MGET a b c"}), states.back()); });
+}
+
+TEST_F(InterleavingTest, SetThatLosesARaceIsNotOvertaken) {
+  run_at_each_step(
+      {"SET a 0", "SET b 0"}, {"SET a 1", "SET b 1"},
+      [&](Link&) {
+        // It changes the version, but not the value.
+        run_on_other_node({"INCRBY a 0"});
+        interruption = {1, [&](Link&) { EXPECT_NE(run_on_other_node({"MGET a b"}), "0 1"); }};
+      },
+      [](const std::string& replies) { EXPECT_EQ(replies, "+OK +OK"); });
+}
+
+TEST_F(InterleavingTest, TransactionIsSeenWhole) {
+  run_at_each_step(
+      {"SET a 1", "SET c 1"}, {"MULTI", "DEL a", "SET b 1", "INCR c", "EXEC"},
+      [&](Link&) { EXPECT_THAT(run_on_other_node({"MGET a b c"}), AnyOf("1 nil 1", "nil 1 2")); },
+      [&](const std::string&) { EXPECT_EQ(run_on_other_node({"MGET a b c"}), "nil 1 2"); });
+}
+
+// Each reads the key that the other writes, so one of them must see the other's write.
+TEST_F(InterleavingTest, TransactionsThatOnlyReadEachOthersKeysAreSerialized) {
+  for (const std::vector<std::string>& setup : {std::vector<std::string>{}, {"MSET a 0 b 0"}}) {
+    std::string other_replies;
+    run_at_each_step(
+        setup, {"MULTI", "GET a", "SET b 1", "EXEC"},
+        [&](Link&) { other_replies = run_on_other_node({"MULTI", "GET b", "SET a 1", "EXEC"}); },
+        [&](const std::string& replies) {
+          EXPECT_NE(replies.ends_with("1 +OK"), other_replies.ends_with("1 +OK")) << replies;
+        });
+  }
+}
+
+TEST_F(InterleavingTest, ConcurrentIncrementsAreAllCounted) {
+  run_at_each_step(
+      {}, {"INCR a", "INCR a"}, [&](Link&) { run_on_other_node({"INCRBY a 10"}); },
+      [&](const std::string& replies) {
+        EXPECT_THAT(replies, AnyOf(":1 :2", ":11 :12"));
+        EXPECT_EQ(run_on_other_node({"GET a"}), "12");
+      });
+}
+
+TEST_F(InterleavingTest, FencedWriteSaysWhetherItMayHaveTakenEffect) {
+  for (const char* command : {"SET a 1", "INCR a", "MSET a 1 b 1"}) {
+    std::set<std::string> codes;
+    run_at_each_step({"SET a 0"}, {command}, &Link::detach, [&](const std::string& reply) {
+      const std::string code = *codes.insert(reply.substr(0, reply.find(' '))).first;
+      EXPECT_THAT(code, AnyOf("+OK", ":1", "-TRYAGAIN", "-UNKNOWN"));
+      if (code == "-UNKNOWN") return;
+      EXPECT_EQ(run_on_other_node({"GET a"}), code == "-TRYAGAIN" ? "0" : "1");
+    });
+    EXPECT_TRUE(codes.contains("-UNKNOWN")) << command;
+  }
+}
+
+TEST_F(InterleavingTest, FencedReadReturnsNoStaleValue) {
+  const auto fence_and_write = [&](Link& link) {
+    link.detach();
+    run_on_other_node({"MSET a 1 b 1"});
+  };
+  run_at_each_step(
+      {"MSET a 0 b 0"}, {"GET a", "GET b"}, fence_and_write,
+      [](const std::string& replies) { EXPECT_THAT(replies, StartsWith("-TRYAGAIN")); });
+}
+
+}  // namespace
+}  // namespace rackpool::gateway
