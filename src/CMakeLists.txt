@@ -1,5 +1,6 @@
 find_package(Boost 1.74 REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
+find_library(RACKPOOL_IPSEC_LIBRARY IPSec_MB REQUIRED)
 find_package(tl-expected REQUIRED)
 
 # An empty optional or an index out of range aborts the process, in release builds too.

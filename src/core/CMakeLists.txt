@@ -30,7 +30,8 @@ function(rackpool_set_core_dependencies name)
   target_include_directories(${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                             $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(${name} PUBLIC tl::expected PkgConfig::xxhash Threads::Threads
-                                PRIVATE $<BUILD_INTERFACE:Boost::headers> OpenSSL::SSL)
+                                PRIVATE $<BUILD_INTERFACE:Boost::headers> OpenSSL::SSL
+                                        ${RACKPOOL_IPSEC_LIBRARY})
 endfunction()
 
 add_library(rackpool_core_objects OBJECT ${core_sources})

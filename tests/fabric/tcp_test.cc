@@ -127,7 +127,8 @@ TEST(RecordCipherTest, RejectsChangedAndRepeatedRecords) {
     for (int copy = 0; copy < 2; ++copy) {
       ByteQueue input;
       input.append(record);
-      const auto result = receiver.decrypt_record(input, buffer);
+      ByteQueue spare_buffer;
+      const auto result = receiver.decrypt_record(input, buffer, spare_buffer);
       if (result && result->content_type != 0) ++accepted_count;
     }
     return accepted_count;
@@ -184,6 +185,31 @@ class TcpTest : public testing::Test {
   std::unique_ptr<PoolServer> server_;
   std::optional<ChildProcess> process_;
 };
+
+TEST_F(TcpTest, TheRecordsOfThePoolProcessAreThoseOfOpenSsl) {
+  start_server();
+  const auto context = create_tls_context(credentials_, TlsRole::node).value();
+  SSL_CTX_set_keylog_callback(context->native_handle(), nullptr);
+  const std::unique_ptr<BIO, decltype(&BIO_free_all)> client(
+      BIO_new_ssl_connect(context->native_handle()), BIO_free_all);
+  BIO_set_conn_hostname(client.get(), address_.c_str());
+  constexpr std::size_t kReadBytes = 65536;
+  ByteQueue requests;
+  requests.append(get_wire_bytes(FrameHeader{FrameType::open, 0, sizeof(OpenRequest)}));
+  requests.append(get_wire_bytes(OpenRequest{}));
+  requests.append(get_wire_bytes(FrameHeader{FrameType::read_lines, 1, sizeof(PoolRange)}));
+  requests.append(
+      get_wire_bytes(PoolRange{geometry_.get_segment_offset(SegmentId{0}), kReadBytes}));
+  ASSERT_GT(
+      BIO_write(client.get(), requests.get_bytes().data(), static_cast<int>(requests.get_size())),
+      0);
+  std::string responses(2 * sizeof(FrameHeader) + sizeof(OpenResponse) + kReadBytes, 'x');
+  for (std::size_t position = 0, size = 0; position < responses.size(); position += size)
+    ASSERT_EQ(BIO_read_ex(client.get(), &responses[position], responses.size() - position, &size),
+              1);
+  EXPECT_EQ(read_wire_value<FrameHeader>(to_bytes(responses)).type, FrameType::success);
+  EXPECT_TRUE(responses.ends_with(std::string(kReadBytes, '\0')));
+}
 
 TEST_F(TcpTest, QueueingDelayPostponesReadSectionsAndRenewals) {
   start_server();

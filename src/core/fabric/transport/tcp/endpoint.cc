@@ -54,12 +54,14 @@ Result<std::unique_ptr<asio::ssl::context>> create_tls_context(
   const OpenSslScope scope;
   if (!scope.is_usable())
     return make_error(ErrorCode::unavailable, "cannot use TLS after OPENSSL_cleanup");
+  if (!RecordCipher::is_supported())
+    return make_error(ErrorCode::invalid_argument, "a pool over TCP needs a processor with AES-NI");
   const bool is_node = role == TlsRole::node;
   auto tls = std::make_unique<context>(is_node ? context::tlsv13_client : context::tlsv13_server);
   // The authority signs one server certificate, so a host name would add nothing.
   tls->set_verify_mode(context::verify_peer | context::verify_fail_if_no_peer_cert);
   SSL_CTX_set_ciphersuites(tls->native_handle(), "TLS_AES_128_GCM_SHA256");
-  if (is_node) SSL_CTX_set_keylog_callback(tls->native_handle(), TlsEngine::receive_secret);
+  SSL_CTX_set_keylog_callback(tls->native_handle(), TlsEngine::receive_secret);
   SSL_CTX_set_num_tickets(tls->native_handle(), 0);
   // The peer has the authority's certificate, and decoding another copy slows the handshake.
   SSL_CTX_set_mode(tls->native_handle(), SSL_MODE_NO_AUTO_CHAIN);

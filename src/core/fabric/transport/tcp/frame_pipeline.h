@@ -123,9 +123,15 @@ bool receive_response(Connection& connection, std::span<typename Codec::Entry> e
   }
 }
 
+// `leading_writes` fit in one frame, which precedes the frames of `entries` in their first packet.
 template <typename Codec>
 bool run_pipeline(Connection& connection, std::span<typename Codec::Entry> entries,
-                  Duration timeout, const ReadObserver& observer = {}) {
+                  Duration timeout, const ReadObserver& observer = {},
+                  std::span<const LineWrite> leading_writes = {}) {
+  if (!leading_writes.empty()) {
+    append_frame<WriteCodec>(connection.get_output(), leading_writes);
+    connection.expect_bytes(sizeof(FrameHeader));
+  }
   constexpr bool kIsSparse = Codec::kType == FrameType::read_sparse_lines;
   std::array<FramePlan, kIsSparse ? kSparseReadPipelineDepth : kPipelineDepth> plans;
   auto unsent = entries;
@@ -143,6 +149,8 @@ bool run_pipeline(Connection& connection, std::span<typename Codec::Entry> entri
     if (!connection.send_queued()) return false;
     // The timeout counts from the request, because this process may have been paused before it.
     connection.set_deadline(add_saturating(get_system_runtime().get_time(), timeout));
+    if (!std::exchange(leading_writes, {}).empty() && connection.receive_success() != 0)
+      return false;
     if (!receive_response<Codec>(connection, entries, plan)) return false;
     entries = entries.subspan(plan.entry_count);
     if (!entries.empty()) {

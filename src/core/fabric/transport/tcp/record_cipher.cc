@@ -1,5 +1,8 @@
 #include "core/fabric/transport/tcp/record_cipher.h"
 
+// Its names for compatibility collide with those of OpenSSL.
+#define NO_COMPAT_IMB_API_053
+#include <intel-ipsec-mb.h>
 #include <openssl/core_names.h>
 #include <openssl/kdf.h>
 #include <openssl/ssl.h>
@@ -8,6 +11,8 @@
 
 namespace rackpool::tcp {
 namespace {
+
+constexpr std::size_t kTagBytes = 16;
 
 bool expand_label(Bytes secret, std::string_view label, std::span<unsigned char> output) {
   const auto make_parameter = [](const char* name, Bytes bytes) {
@@ -29,88 +34,107 @@ bool expand_label(Bytes secret, std::string_view label, std::span<unsigned char>
   return EVP_KDF_derive(context.get(), output.data(), output.size(), parameters.data()) == 1;
 }
 
+// The table of the functions for this processor, or null. The functions of GCM only read it.
+IMB_MGR* get_function_table() {
+  static IMB_MGR* const table = []() -> IMB_MGR* {
+    IMB_MGR* const manager = alloc_mb_mgr(0);
+    IMB_ARCH architecture = IMB_ARCH_NONE;
+    if (manager != nullptr) init_mb_mgr_auto(manager, &architecture);
+    return architecture >= IMB_ARCH_SSE ? manager : nullptr;
+  }();
+  return table;
+}
+
+const unsigned char* to_octets(Bytes bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
 }  // namespace
+
+struct alignas(64) RecordCipher::ExpandedKey {
+  ~ExpandedKey() { imb_clear_mem(&data, sizeof data); }
+  gcm_key_data data;
+};
+
+RecordCipher::RecordCipher() = default;
+RecordCipher::~RecordCipher() = default;
+
+bool RecordCipher::is_supported() { return get_function_table() != nullptr; }
 
 void RecordCipher::set_secret(Bytes traffic_secret) {
   std::array<unsigned char, 16> key{};
-  cipher_.reset(EVP_CIPHER_CTX_new());
-  if (!cipher_ || !expand_label(traffic_secret, "key", key) ||
-      !expand_label(traffic_secret, "iv", base_nonce_) ||
-      EVP_EncryptInit_ex(cipher_.get(), EVP_aes_128_gcm(), nullptr, key.data(), nullptr) != 1) {
-    cipher_.reset();
+  // An exception must not unwind through OpenSSL's handshake.
+  key_.reset(new (std::nothrow) ExpandedKey);
+  if (key_ && is_supported() && expand_label(traffic_secret, "key", key) &&
+      expand_label(traffic_secret, "iv", base_nonce_)) {
+    IMB_AES128_GCM_PRE(get_function_table(), key.data(), &key_->data);
+  } else {
+    key_.reset();
   }
   OPENSSL_cleanse(key.data(), key.size());
 }
 
-bool RecordCipher::begin_record(const unsigned char* header, bool is_encrypting) {
-  auto nonce = base_nonce_;
+RecordCipher::Nonce RecordCipher::take_nonce() {
+  Nonce nonce = base_nonce_;
   for (std::size_t index = 0; index < sizeof sequence_number_; ++index)
     nonce[nonce.size() - 1 - index] ^= static_cast<unsigned char>(sequence_number_ >> (8 * index));
   ++sequence_number_;
-  int size = 0;
-  return cipher_ &&
-         EVP_CipherInit_ex(cipher_.get(), nullptr, nullptr, nullptr, nonce.data(),
-                           is_encrypting ? 1 : 0) == 1 &&
-         EVP_CipherUpdate(cipher_.get(), nullptr, &size, header, SSL3_RT_HEADER_LENGTH) == 1;
+  return nonce;
 }
 
 std::optional<RecordCipher::Record> RecordCipher::decrypt_record(ByteQueue& input,
-                                                                 MutableBytes buffer) {
+                                                                 MutableBytes destination,
+                                                                 ByteQueue& spare_buffer) {
   if (input.get_size() < SSL3_RT_HEADER_LENGTH) return std::nullopt;
-  const auto* const header = reinterpret_cast<const unsigned char*>(input.get_bytes().data());
-  const int body_bytes = header[3] << 8 | header[4];
+  const unsigned char* const header = to_octets(input.get_bytes());
+  const std::size_t body_bytes = header[3] << 8 | header[4];
   const std::size_t record_bytes = SSL3_RT_HEADER_LENGTH + body_bytes;
-  int text_bytes = body_bytes - EVP_GCM_TLS_TAG_LEN;
-  if (text_bytes <= 0 || record_bytes > kMaxRecordBytes) return Record{};
+  if (body_bytes <= kTagBytes || record_bytes > kMaxRecordBytes || !key_) return Record{};
   if (input.get_size() < record_bytes) return std::nullopt;
 
+  std::size_t text_bytes = body_bytes - kTagBytes;
+  if (destination.size() < text_bytes) destination = spare_buffer.reserve(text_bytes);
   const unsigned char* const body = header + SSL3_RT_HEADER_LENGTH;
-  auto* const text = reinterpret_cast<unsigned char*>(buffer.data());
-  int size = 0;
-  if (!begin_record(header, /*is_encrypting=*/false) ||
-      EVP_DecryptUpdate(cipher_.get(), text, &size, body, text_bytes) != 1 ||
-      EVP_CIPHER_CTX_ctrl(cipher_.get(), EVP_CTRL_AEAD_SET_TAG, EVP_GCM_TLS_TAG_LEN,
-                          const_cast<unsigned char*>(body + text_bytes)) != 1 ||
-      EVP_DecryptFinal_ex(cipher_.get(), text + text_bytes, &size) != 1) {
+  auto* const text = reinterpret_cast<unsigned char*>(destination.data());
+  gcm_context_data context;
+  std::array<unsigned char, kTagBytes> tag;
+  IMB_AES128_GCM_DEC(get_function_table(), &key_->data, &context, text, body, text_bytes,
+                     take_nonce().data(), header, SSL3_RT_HEADER_LENGTH, tag.data(), tag.size());
+  if (CRYPTO_memcmp(tag.data(), body + text_bytes, tag.size()) != 0) {
+    std::fill_n(text, text_bytes, 0);
     return Record{};
   }
   input.consume(record_bytes);
   // Zeros of padding may follow the content type.
   while (text_bytes > 1 && text[text_bytes - 1] == 0) --text_bytes;
-  return Record{text[text_bytes - 1], buffer.first(text_bytes - 1)};
+  return Record{text[text_bytes - 1], destination.first(text_bytes - 1)};
 }
 
 bool RecordCipher::append_records(Bytes plaintext, ByteQueue& output) {
-  while (!plaintext.empty()) {
+  while (key_ && !plaintext.empty()) {
     const std::size_t size = std::min<std::size_t>(plaintext.size(), SSL3_RT_MAX_PLAIN_LENGTH);
-    if (!append_record(plaintext.first(size), output)) return false;
+    append_record(plaintext.first(size), output);
     plaintext = plaintext.subspan(size);
   }
-  return true;
+  return key_ != nullptr;
 }
 
-bool RecordCipher::append_record(Bytes plaintext, ByteQueue& output) {
+void RecordCipher::append_record(Bytes plaintext, ByteQueue& output) {
   constexpr unsigned char kContentType = SSL3_RT_APPLICATION_DATA;
-  const std::size_t body_bytes = plaintext.size() + sizeof kContentType + EVP_GCM_TLS_TAG_LEN;
+  const std::size_t body_bytes = plaintext.size() + sizeof kContentType + kTagBytes;
   const std::array<unsigned char, SSL3_RT_HEADER_LENGTH> header{
       kContentType, TLS1_2_VERSION_MAJOR, TLS1_2_VERSION_MINOR,
       static_cast<unsigned char>(body_bytes >> 8), static_cast<unsigned char>(body_bytes)};
-  const MutableBytes record = output.reserve(header.size() + body_bytes);
+  const MutableBytes record = output.extend(header.size() + body_bytes);
   unsigned char* const body =
       std::ranges::copy(header, reinterpret_cast<unsigned char*>(record.data())).out;
-  unsigned char* const tag = body + body_bytes - EVP_GCM_TLS_TAG_LEN;
-  EVP_CIPHER_CTX* const cipher = cipher_.get();
-  int size = 0;
-  const bool is_encrypted =
-      begin_record(header.data(), /*is_encrypting=*/true) &&
-      EVP_EncryptUpdate(cipher, body, &size,
-                        reinterpret_cast<const unsigned char*>(plaintext.data()),
-                        static_cast<int>(plaintext.size())) == 1 &&
-      EVP_EncryptUpdate(cipher, body + plaintext.size(), &size, &kContentType, 1) == 1 &&
-      EVP_EncryptFinal_ex(cipher, tag, &size) == 1 &&
-      EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_GET_TAG, EVP_GCM_TLS_TAG_LEN, tag) == 1;
-  if (is_encrypted) output.commit(header.size() + body_bytes);
-  return is_encrypted;
+  IMB_MGR* const table = get_function_table();
+  const gcm_key_data* const key = &key_->data;
+  gcm_context_data context;
+  IMB_AES128_GCM_INIT(table, key, &context, take_nonce().data(), header.data(), header.size());
+  IMB_AES128_GCM_ENC_UPDATE(table, key, &context, body, to_octets(plaintext), plaintext.size());
+  IMB_AES128_GCM_ENC_UPDATE(table, key, &context, body + plaintext.size(), &kContentType, 1);
+  IMB_AES128_GCM_ENC_FINALIZE(table, key, &context, body + body_bytes - kTagBytes, kTagBytes);
 }
 
 }  // namespace rackpool::tcp

@@ -1,9 +1,8 @@
 // Protects one direction of a TLS 1.3 connection with TLS_AES_128_GCM_SHA256, as kernel TLS
 // does after a handshake (RFC 8446, sections 5.2, 5.3 and 7.3). Unlike SSL_write and SSL_read, it
-// does not allocate, so it can run inside a read section.
+// does not allocate, so it can run inside a read section, and it uses the processor's vector AES
+// instructions, which OpenSSL 3.0 does not. See journal/decisions/tcp-cipher.md.
 #pragma once
-
-#include <openssl/evp.h>
 
 #include <array>
 #include <memory>
@@ -23,22 +22,29 @@ class RecordCipher {
     Bytes content;
   };
 
+  RecordCipher();
+  ~RecordCipher();
+
+  // False if the processor lacks AES-NI.
+  [[nodiscard]] static bool is_supported();
   // Nothing else may send a record under `traffic_secret`, because that would repeat a nonce.
   void set_secret(Bytes traffic_secret);
-  // Returns false if OpenSSL has failed, here or in `set_secret`.
+  // Returns false if `set_secret` has failed.
   [[nodiscard]] bool append_records(Bytes plaintext, ByteQueue& output);
-  // Consumes one record, or returns nullopt if `input` has no whole one. The content is in
-  // `buffer`, which has kMaxRecordBytes.
-  [[nodiscard]] std::optional<Record> decrypt_record(ByteQueue& input, MutableBytes buffer);
+  // Consumes one record, or returns nullopt if `input` has no whole one. The content is at
+  // the start of `destination` if that is large enough, and otherwise in `spare_buffer`.
+  [[nodiscard]] std::optional<Record> decrypt_record(ByteQueue& input, MutableBytes destination,
+                                                     ByteQueue& spare_buffer);
 
  private:
-  // Sets the next nonce, and `header` as the associated data.
-  [[nodiscard]] bool begin_record(const unsigned char* header, bool is_encrypting);
-  [[nodiscard]] bool append_record(Bytes plaintext, ByteQueue& output);
+  struct ExpandedKey;
+  using Nonce = std::array<unsigned char, 12>;
 
-  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> cipher_{nullptr,
-                                                                          EVP_CIPHER_CTX_free};
-  std::array<unsigned char, 12> base_nonce_{};
+  [[nodiscard]] Nonce take_nonce();
+  void append_record(Bytes plaintext, ByteQueue& output);
+
+  std::unique_ptr<ExpandedKey> key_;
+  Nonce base_nonce_{};
   std::uint64_t sequence_number_ = 0;
 };
 

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 // One for the lease, and one for all other threads.
 constexpr std::size_t kMinConnectionCount = 2;
 constexpr std::size_t kMaxConnectionCount = 256;
+// A commit sends its lines inside a read section.
+constexpr std::size_t kMaxCommitBytes = 4096;
 constexpr std::size_t kMinSparseReadBytes = 32768;
 // On average. Each range of a sparse read takes a frame.
 constexpr std::size_t kMinSparseFrameBytes = 2048;
@@ -165,14 +167,15 @@ void TcpLink::release_connection(Connection* connection) {
 
 template <typename Codec>
 bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries,
-                              const ReadObserver& observer) try {
+                              const ReadObserver& observer,
+                              std::span<const LineWrite> leading_writes) try {
   bool has_succeeded = false;
   if (is_lease_thread() && lease_connection_ != nullptr) {
     const std::scoped_lock lock(lease_mutex_);
     const TimePoint start = get_system_runtime().get_time();
     lease_connection_->set_deadline(compute_deadline());
-    has_succeeded =
-        !is_detached_.load() && run_pipeline<Codec>(*lease_connection_, entries, timeout_);
+    has_succeeded = !is_detached_.load() &&
+                    run_pipeline<Codec>(*lease_connection_, entries, timeout_, {}, leading_writes);
     // Before the unlock, because a failed connection must not be used again.
     has_succeeded ? record_lease_round_trip(start) : detach();
   } else {
@@ -180,8 +183,8 @@ bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries,
     // Small exchanges of words show the delay that sections meet, in the run queue too.
     const bool is_timed = Codec::kType == FrameType::execute && entries.size() <= 4;
     const TimePoint start = is_timed ? get_system_runtime().get_time() : TimePoint{};
-    has_succeeded =
-        connection != nullptr && run_pipeline<Codec>(*connection, entries, timeout_, observer);
+    has_succeeded = connection != nullptr &&
+                    run_pipeline<Codec>(*connection, entries, timeout_, observer, leading_writes);
     if (is_timed)
       pacer_.record_delay(get_system_runtime().get_time() - start - baseline_round_trip_.load());
     // A detached link hands out no connection, so a failed one is only closed later.
@@ -222,6 +225,17 @@ void TcpLink::stream_lines(std::span<const LineRead> reads, const ReadObserver& 
 void TcpLink::write_lines(std::span<const LineWrite> writes) {
   ArenaVector<LineWrite> pieces;
   exchange_frames<WriteCodec>(split_transfers(writes, pieces));
+}
+
+std::size_t TcpLink::get_max_commit_bytes() const { return kMaxCommitBytes; }
+
+void TcpLink::commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) {
+  std::size_t total_bytes = 0;
+  for (const LineWrite& write : writes) total_bytes += write.bytes.size();
+  if (operations.empty() || total_bytes > kMaxCommitBytes || writes.size() > kMaxEntryCount)
+    return Link::commit(writes, operations);
+  if (exchange_frames<ExecuteCodec>(operations, {}, writes)) return;
+  for (WordOperation& operation : operations) operation.result = kAllOnes;
 }
 
 void TcpLink::revoke(std::span<const Incarnation> incarnations) {

@@ -46,6 +46,8 @@ class TcpLink final : public Link {
   void read_lines(std::span<const LineRead> reads) override { stream_lines(reads, {}); }
   void stream_lines(std::span<const LineRead> reads, const ReadObserver& observer) override;
   void write_lines(std::span<const LineWrite> writes) override;
+  void commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) override;
+  [[nodiscard]] std::size_t get_max_commit_bytes() const override;
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
   // Closes the sockets and frees the buffers of the connections that no round trip holds.
@@ -81,7 +83,8 @@ class TcpLink final : public Link {
   // Sends `entries` as a pipeline of frames and receives their responses. Returns false, with the
   // link detached, unless all of them succeeded.
   template <typename Codec>
-  bool exchange_frames(std::span<typename Codec::Entry> entries, const ReadObserver& observer = {});
+  bool exchange_frames(std::span<typename Codec::Entry> entries, const ReadObserver& observer = {},
+                       std::span<const LineWrite> leading_writes = {});
 
   std::shared_ptr<Dialer> dialer_;
   OpenRequest join_request_;

@@ -25,8 +25,8 @@ const BIO_METHOD* TlsEngine::get_queue_method() {
     BIO_meth_set_write_ex(result,
                           [](BIO* bio, const char* data, std::size_t size, std::size_t* count) {
                             auto& engine = *static_cast<TlsEngine*>(BIO_get_data(bio));
-                            // A node's later alert would repeat a nonce of its RecordCipher.
-                            if (engine.role_ != TlsRole::node || !engine.is_established_)
+                            // A later alert would repeat a nonce of the RecordCipher.
+                            if (!engine.is_established_)
                               engine.output_.append(to_bytes({data, size}));
                             *count = size;
                             return 1;
@@ -56,10 +56,11 @@ TlsEngine::TlsEngine(asio::ssl::context& context, TlsRole role) : role_(role) {
 }
 
 void TlsEngine::receive_secret(const SSL* ssl, const char* line) {
-  const bool is_own_secret = std::string_view(line).starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (!is_own_secret && !std::string_view(line).starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
-  State& state = *static_cast<TlsEngine*>(BIO_get_data(SSL_get_rbio(ssl)))->state_;
-  RecordCipher& cipher = is_own_secret ? state.encryptor : state.decryptor;
+  const bool is_client_secret = std::string_view(line).starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (!is_client_secret && !std::string_view(line).starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  const auto& engine = *static_cast<TlsEngine*>(BIO_get_data(SSL_get_rbio(ssl)));
+  const bool is_own_secret = is_client_secret == (engine.role_ == TlsRole::node);
+  RecordCipher& cipher = is_own_secret ? engine.state_->encryptor : engine.state_->decryptor;
   std::array<unsigned char, EVP_MAX_MD_SIZE> secret{};
   std::size_t size = 0;
   if (OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, std::strrchr(line, ' ') + 1, 0) ==
@@ -79,12 +80,14 @@ void TlsEngine::classify_failure(SystemError& error) {
 }
 
 void TlsEngine::continue_handshake(SystemError& error) {
-  if (const OpenSslScope scope; scope.is_usable())
+  if (const OpenSslScope scope; scope.is_usable() && !is_established_) {
     is_established_ = SSL_do_handshake(state_->ssl.get()) == 1;
+    if (is_established_) state_->ssl.reset();
+  }
   if (!is_established_) classify_failure(error);
 }
 
-std::size_t TlsEngine::decrypt_node_input(MutableBytes plaintext, SystemError& error) {
+std::size_t TlsEngine::decrypt_input(MutableBytes plaintext, SystemError& error) {
   const auto set_error = [&error](int reason) {
     error.assign(static_cast<int>(ERR_PACK(ERR_LIB_SSL, 0, reason)),
                  asio::error::get_ssl_category());
@@ -97,33 +100,22 @@ std::size_t TlsEngine::decrypt_node_input(MutableBytes plaintext, SystemError& e
     pending = pending.subspan(size);
     total += size;
     if (total == plaintext.size()) break;
-    const auto record = state_->decryptor.decrypt_record(
-        input_, state_->record_buffer.reserve(RecordCipher::kMaxRecordBytes));
+    const auto record =
+        state_->decryptor.decrypt_record(input_, plaintext.subspan(total), state_->record_buffer);
     if (!record) break;
     if (record->content_type == SSL3_RT_APPLICATION_DATA) {
-      pending = record->content;
+      if (record->content.data() == &plaintext[total]) {
+        total += record->content.size();
+      } else {
+        pending = record->content;
+      }
     } else if (record->content_type == SSL3_RT_ALERT && record->content.size() == 2) {
       set_error(SSL_AD_REASON_OFFSET + std::to_integer<int>(record->content[1]));
     } else {
-      // The pool process sends no session ticket and no key update.
+      // Neither side sends a session ticket or a key update.
       set_error(record->content_type == 0 ? SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC
                                           : SSL_R_UNEXPECTED_RECORD);
     }
-  }
-  return total;
-}
-
-std::size_t TlsEngine::decrypt_input(MutableBytes plaintext, SystemError& error) {
-  if (role_ == TlsRole::node) return decrypt_node_input(plaintext, error);
-  std::size_t total = 0;
-  while (total < plaintext.size() &&
-         (input_.get_size() != 0 || SSL_pending(state_->ssl.get()) != 0)) {
-    std::size_t size = 0;
-    if (SSL_read_ex(state_->ssl.get(), &plaintext[total], plaintext.size() - total, &size) != 1) {
-      classify_failure(error);
-      break;
-    }
-    total += size;
   }
   return total;
 }
@@ -132,10 +124,9 @@ void TlsEngine::refill_output(ByteQueue& plaintext, SystemError& error) {
   if (output_.get_size() != 0 || plaintext.get_size() == 0) return;
   // Equal parts, so that a response just above kPartBytes does not end in a tiny packet.
   const std::size_t part_count = std::max<std::size_t>(plaintext.get_size() / kPartBytes, 1);
-  std::size_t size = plaintext.get_size() / part_count;
+  const std::size_t size = plaintext.get_size() / part_count;
   const Bytes part = plaintext.get_bytes().first(size);
-  if (role_ == TlsRole::node ? is_established_ && state_->encryptor.append_records(part, output_)
-                             : SSL_write_ex(state_->ssl.get(), part.data(), size, &size) == 1) {
+  if (is_established_ && state_->encryptor.append_records(part, output_)) {
     plaintext.consume(size);
   } else {
     needs_input_ = false;

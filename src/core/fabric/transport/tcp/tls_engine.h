@@ -27,13 +27,12 @@ class TlsEngine {
   // If the output is empty, moves the next part of `plaintext` into it.
   void refill_output(ByteQueue& plaintext, SystemError& error);
 
-  // The key log callback of a node's context.
+  // The key log callback of every context.
   static void receive_secret(const SSL* ssl, const char* line);
 
  private:
   struct State {
     std::unique_ptr<SSL, decltype(&SSL_free)> ssl{nullptr, SSL_free};
-    // For TlsRole::node only.
     RecordCipher encryptor;
     RecordCipher decryptor;
     ByteQueue record_buffer;
@@ -42,7 +41,6 @@ class TlsEngine {
   };
 
   static const BIO_METHOD* get_queue_method();
-  [[nodiscard]] std::size_t decrypt_node_input(MutableBytes plaintext, SystemError& error);
   // Sets `error` after a failed OpenSSL call, unless that only ran out of input.
   void classify_failure(SystemError& error);
 
