@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
-#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -36,8 +35,6 @@ constexpr off_t kWindowBytes = 128 << 10;
 constexpr off_t kHeadBytes = 7 * kBlockBytes;
 constexpr off_t kMinReadAheadRangeBytes = 2 * (kHeadBytes + kBlockBytes) + kWindowBytes;
 
-constexpr off_t kHugeFolioBytes = off_t{kHugeFolioBlockCount} * kBlockBytes;
-
 // Includes the pages that are being read. Returns 0 after an error.
 off_t count_cached_bytes(const FileDescriptor& file, off_t offset, off_t size) {
   // cachestat(2) of Linux 6.5, which Debian 12's headers lack.
@@ -59,7 +56,6 @@ class OpenRange {
     const off_t file_size = ::lseek(file_.get(), 0, SEEK_END);
     end_ = std::min(file_size, offset_ + off_t{range.block_count} * kBlockBytes);
     ends_with_file_ = end_ == file_size;
-    if (offset_ % kHugeFolioBytes == 0 && end_ - offset_ == kHugeFolioBytes) request_huge_folio();
     request_pages(end_ - offset_ < kMinReadAheadRangeBytes ? end_ : offset_ + kHeadBytes);
     trigger_offset_ = offset_;
   }
@@ -76,22 +72,6 @@ class OpenRange {
   [[nodiscard]] bool read_byte(off_t offset) const {
     char byte = 0;
     return ::pread(file_.get(), &byte, 1, offset) == 1;
-  }
-
-  // Only a page fault in such a mapping allocates a folio of this size. MADV_RANDOM keeps the
-  // kernel from reading the next one too.
-  void request_huge_folio() {
-    void* const mapping =
-        ::mmap(nullptr, kHugeFolioBytes, PROT_READ, MAP_SHARED, file_.get(), offset_);
-    if (mapping == MAP_FAILED) return;
-    if (::madvise(mapping, kHugeFolioBytes, MADV_HUGEPAGE) == 0 &&
-        ::madvise(mapping, kHugeFolioBytes, MADV_RANDOM) == 0) {
-      ::madvise(mapping, kBlockBytes, MADV_POPULATE_READ);
-      offset_ += count_cached_bytes(file_, offset_, kHugeFolioBytes) == kHugeFolioBytes
-                     ? kHugeFolioBytes
-                     : 0;
-    }
-    ::munmap(mapping, kHugeFolioBytes);
   }
 
   // Single pages cost more to cache, to map and to free than large folios, and EROFS sends only 16

@@ -2,15 +2,12 @@
 #pragma once
 
 #include <climits>
-#include <cstdint>
 #include <filesystem>
 
 namespace rackpool::mount {
 
 // A message has "<tree> <first block> <block count> <path>" and a zero byte for each range.
 inline constexpr std::size_t kMaxPrefetchMessageBytes = 16 * PATH_MAX;
-// A range of this size, at a multiple of it, is read into one folio of 2 MiB.
-inline constexpr std::uint32_t kHugeFolioBlockCount = 512;
 inline constexpr const char* kPrefetchArgument = "--prefetch";
 
 // Receives messages on its first inherited descriptor, until that closes.
