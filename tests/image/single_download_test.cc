@@ -118,6 +118,28 @@ TEST_F(SingleDownloadTest, ForRepositoriesThatShareALayerAndStartTogether) {
   EXPECT_NEAR(registry_.take_layer_bytes(), layer_.blob.size(), 100);
 }
 
+TEST_F(SingleDownloadTest, AccessToLayersOfAnotherRepositoryIsCheckedConcurrently) {
+  constexpr std::size_t kLayerCount = 20;
+  start_rack(1);
+  std::vector<TestLayer> layers;
+  for (std::size_t index = 0; index < kLayerCount; ++index)
+    layers.emplace_back(std::vector{make_file(std::to_string(index), "contents")});
+  ASSERT_THAT(get_store().pull({"a", registry_.push_image("base", layers)}), IsOk());
+  // No request to the new repository is answered until all have arrived.
+  const auto request_count = std::make_shared<std::atomic<std::size_t>>();
+  registry_.set_layer_hook([=](const MockRequest& request, MockResponse& response) {
+    if (!request.target.starts_with("/v2/derived/")) return;
+    ++*request_count;
+    response.before_chunk = [=] {
+      EXPECT_TRUE(wait_until([&] { return *request_count >= kLayerCount; }));
+      return true;
+    };
+  });
+  registry_.take_layer_bytes();
+  EXPECT_THAT(get_store().pull({"b", registry_.push_image("derived", layers)}), IsOk());
+  EXPECT_EQ(registry_.take_layer_bytes(), 2 * kLayerCount);
+}
+
 TEST_F(SingleDownloadTest, StartOfAnEvictedImageDownloadsNothingOnAnyNode) {
   options_.protection_interval = 1s;
   start_rack(2);

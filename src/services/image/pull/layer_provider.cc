@@ -144,7 +144,19 @@ Result<std::vector<LayerProvider::Job*>> LayerProvider::find_missing_layers() {
       missing_jobs.push_back(job);
     }
   }
+  for (const Job* job : missing_jobs) RACKPOOL_TRY(start_access_check(*job->layer));
   return missing_jobs;
+}
+
+// Starts the check that `run_job` will need first, if any.
+Status LayerProvider::start_access_check(const ImageLayer& layer) {
+  RACKPOOL_ASSIGN(source, proofs_.find_other_source(layer));
+  if (!source) {
+    RACKPOOL_ASSIGN(has_origin, proofs_.has_unproven_origin(layer));
+    if (has_origin) source = record_.reference.repository;
+  }
+  if (source) access_checks_.start_check(*source, layer.blob);
+  return {};
 }
 
 Status LayerProvider::load_layers(std::span<Job*> jobs, const ProgressCallback& on_progress) {
@@ -237,8 +249,7 @@ Result<bool> LayerProvider::find_proof(Job& job) {
   job.has_checked_access = has_origin;
   // After a refusal, the download reports the cause.
   const registry::Repository& repository = record_.reference.repository;
-  if (has_origin && context_.client.check_blob_access(repository, record_.keychain, job.layer->blob,
-                                                      stop_source_.get_token())) {
+  if (has_origin && access_checks_.has_access(repository, job.layer->blob)) {
     RACKPOOL_ASSIGN(granted_layer, proofs_.grant_from_source(repository, *job.layer));
     job.verified_layer = granted_layer;
   }
@@ -247,13 +258,7 @@ Result<bool> LayerProvider::find_proof(Job& job) {
 
 Status LayerProvider::use_source(Job& job, const registry::Repository& source, Duration timeout) {
   const ImageLayer& layer = *job.layer;
-  // The image's own repository must serve the blob too, because refetches go there.
-  for (const registry::Repository& repository : {record_.reference.repository, source}) {
-    if (!context_.client.check_blob_access(repository, record_.keychain, layer.blob,
-                                           stop_source_.get_token())) {
-      return {};
-    }
-  }
+  if (!access_checks_.has_access(source, layer.blob)) return {};
   bool has_stalled = false;
   const auto is_wait_over = [&]() -> Result<bool> {
     RACKPOOL_ASSIGN(granted_layer, proofs_.grant_from_source(source, layer));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "services/image/catalog/context.h"
+#include "services/image/pull/access_checks.h"
 #include "services/image/pull/layer_proofs.h"
 #include "services/support/channel.h"
 
@@ -90,6 +91,7 @@ class LayerProvider {
 
   // Creates the jobs, and returns those whose layer the tenant cannot use yet.
   [[nodiscard]] Result<std::vector<Job*>> find_missing_layers();
+  [[nodiscard]] Status start_access_check(const ImageLayer& layer);
   [[nodiscard]] Status load_layers(std::span<Job*> jobs, const ProgressCallback& on_progress);
   [[nodiscard]] Status run_jobs(Channel<Job*>& untried_jobs, Channel<Job*>& busy_jobs);
   // Fails with `timeout` if another thread of the rack is loading the layer for that long.
@@ -126,6 +128,7 @@ class LayerProvider {
       context_.pool, record_,
       context_.client.describe_endpoints(record_.reference.repository.registry)};
   CombinedStopSource stop_source_;
+  AccessChecks access_checks_{context_.client, record_, stop_source_.get_token()};
   // True from the start of `provide_layers` until a job gets a permit or ends. `open_layer` serves
   // the reads of running containers, and so has no such timeout.
   std::atomic<bool> has_queue_timeout_{false};
