@@ -57,7 +57,7 @@ MockServer::MockServer(Handler handler)
   socklen_t size = sizeof address;
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
   RACKPOOL_ASSERT(::bind(listener_.get(), generic_address, size) == 0 &&
-                  ::listen(listener_.get(), 64) == 0 &&
+                  ::listen(listener_.get(), SOMAXCONN) == 0 &&
                   ::getsockname(listener_.get(), generic_address, &size) == 0);
   host_ = concatenate("127.0.0.1:", ntohs(address.sin_port));
   accept_thread_ = std::jthread([this] { accept_connections(); });
