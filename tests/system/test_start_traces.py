@@ -46,6 +46,17 @@ def test_next_node_caches_what_the_first_start_read_and_no_more(rack, image):
     assert count_served_bytes(rack, 2) < FILE_BYTES + SHELL_BYTES
 
 
+def test_prefetch_caches_the_trace_on_its_node_for_the_next_start(rack, image):
+    record_trace(rack, image)
+    rack.run_command("prefetch", image, node=2)
+    # The kernel may still be waiting for the last replies.
+    wait_until(lambda: count_served_bytes(rack, 2) >= FILE_BYTES)
+    assert run_shell(rack, image, "sha256sum /used", node=2)[:64] == compute_sha256(FILES["used"])
+    assert count_served_bytes(rack, 2) < FILE_BYTES + SHELL_BYTES
+    rack.run_command("remove", image, node=2)
+    assert rack.get_metrics(2)["rackpool_mount_trees"] == 0
+
+
 def test_replay_reads_exactly_the_ranges_inside_a_file(rack, image):
     """Sends the ranges to a prefetch process, because those of a recorded trace vary with load."""
     block_counts = [1, 5, 17, 40, 70, 130, 250]

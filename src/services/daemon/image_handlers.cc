@@ -1,5 +1,7 @@
 #include "services/daemon/image_handlers.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <future>
 
@@ -81,7 +83,15 @@ Result<Message> handle_prefetch(ImageServices& services, const Message& request,
   RACKPOOL_ASSIGN(chain, services.store->open_chain(get_tenant(request), image.chain_id));
   RACKPOOL_TRY(chain.prefetch(connection.get_stop_token()));
   image.uncached_page_count = 0;
-  if (services.dax_layers) services.dax_layers->verify_layers(chain);
+  if (services.dax_layers) {
+    services.dax_layers->verify_layers(chain);
+  } else if (const Status status = services.mounts->warm_cache(
+                 {get_tenant(request), image.chain_id}, connection.get_stop_token());
+             !status) {
+    // A node that may not mount can still load images into the pool.
+    spdlog::warn("cannot cache the files of {}: {}", image.reference.to_string(),
+                 status.error().describe());
+  }
   return describe_image(image);
 }
 

@@ -40,7 +40,7 @@ struct Settings {
   std::string metrics_address = "127.0.0.1:0";
 
   Duration image_retry_timeout = std::chrono::seconds(120);
-  Duration mount_idle_timeout = std::chrono::minutes(5);
+  Duration mount_idle_timeout = std::chrono::hours(24);
   // Empty by default: DAX mounts save each node its copy of an image, but need a second view of the
   // pool, and a first start verifies whole layers. See journal/decisions/zero-copy-containers.md.
   std::filesystem::path fsdax_device;

@@ -132,6 +132,7 @@ Result<TreeMounts> MountServer::attach(const TreeKey& key, Owner owner,
     RACKPOOL_TRY(state.store.sync_records());
   }
   lock.lock();
+  entry.use_time = state.clock.get_time();
   if (owner == Owner::mount_command) {
     RACKPOOL_TRY(state.mounter.copy_root_to_host(entry));
   } else {
@@ -142,6 +143,21 @@ Result<TreeMounts> MountServer::attach(const TreeKey& key, Owner owner,
     state.set_idle_timeout(key, state.options.idle_timeout);
   }
   return TreeMounts{entry.layout, entry.list_lower_names(), std::move(tree_lock)};
+}
+
+Status MountServer::warm_cache(const TreeKey& key, const std::stop_token& stop_token) {
+  // Its lock keeps the tree attached.
+  const Result<TreeMounts> mounts = attach(key, Owner::tag, stop_token);
+  RACKPOOL_TRY(mounts);
+  std::unique_lock lock(state_->mutex);
+  TreeEntry* const entry = find_served_tree(state_->trees, key);
+  if (entry == nullptr) return {};
+  // The absence of a miss no longer shows that the first container has not read a range.
+  if (entry->was_layer_cold) entry->was_layer_cold->assign(entry->was_layer_cold->size(), false);
+  const std::shared_ptr<const Tree> tree = entry->tree;
+  lock.unlock();
+  return catch_exceptions(
+      [&] { state_->file_system.tracer.replay_whole_trace(*tree, stop_token); });
 }
 
 // A start does not need its trace, so this and the next function ignore errors.

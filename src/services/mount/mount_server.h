@@ -30,7 +30,8 @@ struct MountOptions {
   // Default: rackpool-mount-keeper, beside this program.
   std::filesystem::path keeper_program;
   // How long a tree stays attached, with the kernel's cache of it, after its last container.
-  Duration idle_timeout = std::chrono::minutes(5);
+  // idle_trees.h says when it is unmounted earlier.
+  Duration idle_timeout = std::chrono::hours(24);
   // Called before a mount is replaced. Any container of it has lost its files.
   std::function<void()> on_lost_mount = [] {};
   // Called after that, when no new overlay can get a lost layer and none has a new layer yet.
@@ -97,6 +98,8 @@ class MountServer {
   // `stop_token` ends only the wait for the chain's tables, which may need a download.
   [[nodiscard]] Result<TreeMounts> attach(const TreeKey& key, image::Owner owner,
                                           const std::stop_token& stop_token = {});
+  // Attaches the chain for Owner::tag, and returns once the kernel caches what its trace names.
+  [[nodiscard]] Status warm_cache(const TreeKey& key, const std::stop_token& stop_token);
   // Replays the trace of an attached tree, unless that is done, for a container that may follow.
   void prepare_start(const TreeKey& key);
   // Does the same, and announces a container, whose misses may update the trace.

@@ -39,7 +39,10 @@ struct MountServer::State {
 
   void run_maintenance(const std::stop_token& stop_token);
   void maintain_trees();
-  // Sets the lease of Owner::container to end after `duration`. This and the next require `mutex`.
+  // Ends the idle timeouts of the trees that the node cannot afford. This and the next two require
+  // `mutex`.
+  void limit_idle_trees();
+  // Sets the lease of Owner::container to end after `duration`.
   void set_idle_timeout(const TreeKey& key, Duration duration);
   // Returns the result of TreeMounter::start_unmount if it has erased the tree.
   std::optional<FileDescriptor> erase_tree_if_unused(TreeEntry& entry);

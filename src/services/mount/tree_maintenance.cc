@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include "services/mount/idle_trees.h"
 #include "services/mount/layers/layer_mounts.h"
 #include "services/mount/mount_server_state.h"
 
@@ -27,13 +28,16 @@ bool has_overlay_or_volume(const TreeEntry& entry) {
          (is_mount_root(entry.layout.get_root()) && has_bind_mount_of_root(entry.layout));
 }
 
+bool has_image(const image::LeaseTable& leases, const image::Chain& chain) {
+  return leases.has_lease(chain.get_tenant(), chain.get_claimed_chain_id(), Owner::tag) ||
+         leases.has_lease(chain.get_tenant(), chain.get_claimed_chain_id(), Owner::snapshotter);
+}
+
 // No further container starts from a provisional tree once its image is gone or its index is wrong.
 bool is_obsolete(const image::LeaseTable& leases, const TreeEntry& entry) {
   if (entry.state == TreeState::restoring || !entry.tree->chain.is_provisional()) return false;
   const image::Chain& chain = entry.tree->chain;
-  return !chain.check_not_rejected() ||
-         !(leases.has_lease(chain.get_tenant(), chain.get_claimed_chain_id(), Owner::tag) ||
-           leases.has_lease(chain.get_tenant(), chain.get_claimed_chain_id(), Owner::snapshotter));
+  return !chain.check_not_rejected() || !has_image(leases, chain);
 }
 
 }  // namespace
@@ -68,6 +72,31 @@ std::optional<FileDescriptor> MountServer::State::erase_tree_if_unused(TreeEntry
   if (!paths) return std::nullopt;
   file_system.tracer.end_recording(number);
   return mounter.start_unmount(std::move(*paths));
+}
+
+void MountServer::State::limit_idle_trees() {
+  const TimePoint now = clock.get_time();
+  std::vector<IdleTree> idle_trees;
+  for (auto& [id, entry] : trees.get_entries()) {
+    if (entry.has_container || entry.use_time == TimePoint{} ||
+        leases.has_lease(id.key.tenant, id.key.chain_id, Owner::snapshot) ||
+        leases.has_lease(id.key.tenant, id.key.chain_id, Owner::mount_command)) {
+      entry.use_time = now;
+    }
+    if (entry.state == TreeState::restoring || now - entry.use_time < kMinIdleDuration) continue;
+    const image::Chain& chain = entry.tree->chain;
+    IdleTree& tree = idle_trees.emplace_back(IdleTree{
+        .key = id.key,
+        .idle_duration = now - entry.use_time,
+        .is_worth_keeping =
+            options.dax_layers == nullptr && !chain.is_provisional() && has_image(leases, chain)});
+    for (const std::uint32_t index : chain.get_tree().list_mounted_layers())
+      tree.metadata_bytes += chain.get_tree().layers[index].get_metadata_bytes();
+  }
+  if (idle_trees.empty()) return;
+  const NodeResources resources = NodeResources::measure(store.get_options().directory);
+  for (const TreeKey& key : select_trees_to_unmount(std::move(idle_trees), resources))
+    set_idle_timeout(key, {});
 }
 
 // Holds `mutex` for one tree at a time, so that no start waits for all of them.
@@ -114,6 +143,7 @@ void MountServer::State::run_maintenance(const std::stop_token& stop_token) {
         spdlog::error("the FUSE mount has no keeper: {}", status.error().describe());
       mounter.get_helper().reap_processes();
       mounter.get_host_layers().renew_expected_overlays();
+      limit_idle_trees();
     }
     maintain_trees();
     for (bool has_removed = true; has_removed; std::this_thread::yield()) {

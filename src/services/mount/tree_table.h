@@ -41,6 +41,8 @@ struct TreeEntry {
   std::optional<std::vector<bool>> was_layer_cold;
   // Of the latest MountServer::begin_start.
   TimePoint start_time;
+  // When the tree was last attached, or seen with a container, a snapshot or a `mount` path.
+  TimePoint use_time;
 };
 
 // Not thread-safe. A reference to an entry is valid until the entry is erased.

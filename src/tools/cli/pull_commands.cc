@@ -29,7 +29,8 @@ class PullCommand : public Command {
 const CommandRegistration<PullCommand<ImageAction::pull>> pull_registration(
     "pull", CommandGroup::images, "Load an image into the pool");
 const CommandRegistration<PullCommand<ImageAction::prefetch>> prefetch_registration(
-    "prefetch", CommandGroup::images, "Pull an image, and reload its evicted pages");
+    "prefetch", CommandGroup::images,
+    "Pull an image, reload its evicted pages, and cache what its starts read");
 const CommandRegistration<PullCommand<ImageAction::mount>> mount_registration(
     "mount", CommandGroup::images, "Pull an image, and print the path of its read-only root");
 

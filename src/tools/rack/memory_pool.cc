@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <fstream>
 #include <thread>
 
 #include "core/base/cores.h"
@@ -22,6 +21,7 @@
 #include "core/pool/attached_nodes.h"
 #include "core/pool/stored_pool.h"
 #include "services/support/cgroup_limit.h"
+#include "services/support/host_memory.h"
 
 namespace rackpool::rack {
 namespace {
@@ -42,13 +42,7 @@ fs::path make_shared_memory_path() {
 }
 
 std::uint64_t get_available_memory_bytes() {
-  std::ifstream memory_info("/proc/meminfo");
-  std::string field;
-  while (memory_info >> field && field != "MemAvailable:") {
-  }
-  std::uint64_t kibibyte_count = 0;
-  memory_info >> kibibyte_count;
-  return std::min(kibibyte_count << 10, read_cgroup_memory_limit());
+  return std::min(read_memory_bytes("MemAvailable"), read_cgroup_memory_limit());
 }
 
 Status check_capacity(std::uint64_t required_bytes, std::uint64_t available_bytes,

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -128,6 +129,11 @@ class TreeQueues {
          std::getline(input >> tree_number >> range.first_block >> range.block_count >> std::ws,
                       range.path, '\0');) {
       const auto entry = queues_.try_emplace(tree_number).first;
+      if (range.block_count == 0) {
+        entry->second.reply_token = range.first_block;
+        if (entry->second.thread_count == 0) erase_queue(entry);
+        continue;
+      }
       entry->second.ranges.push_back(range);
       add_thread_if_needed(entry);
     }
@@ -137,8 +143,16 @@ class TreeQueues {
   struct Queue {
     std::deque<PrefetchRange> ranges;
     std::size_t thread_count = 0;
+    std::optional<std::uint32_t> reply_token;
   };
   using QueueMap = std::map<std::uint64_t, Queue>;
+
+  // The caller holds `mutex_`.
+  void erase_queue(QueueMap::iterator entry) {
+    if (const std::optional<std::uint32_t> token = entry->second.reply_token)
+      ::send(kFirstInheritedDescriptor, &*token, sizeof *token, MSG_DONTWAIT | MSG_NOSIGNAL);
+    queues_.erase(entry);
+  }
 
   // Drops the queue if it has no thread and cannot get one. The caller holds `mutex_`.
   void add_thread_if_needed(QueueMap::iterator entry) {
@@ -153,7 +167,7 @@ class TreeQueues {
     if (catch_exceptions([&] { std::thread(&TreeQueues::drain_queue, this, entry).detach(); })) {
       ++queue.thread_count;
     } else if (queue.thread_count == 0) {
-      queues_.erase(entry);
+      erase_queue(entry);
     }
   }
 
@@ -192,7 +206,7 @@ class TreeQueues {
       read_ranges(queue);
       const std::scoped_lock lock(mutex_);
       if (!queue.ranges.empty()) continue;
-      if (--queue.thread_count == 0) queues_.erase(entry);
+      if (--queue.thread_count == 0) erase_queue(entry);
       return;
     }
   }

@@ -7,6 +7,8 @@
 namespace rackpool::mount {
 
 // A message has "<tree> <first block> <block count> <path>" and a zero byte for each range.
+// A block count of 0 asks for a reply, the 4 bytes of <first block>, once the tree's queue is
+// empty.
 inline constexpr std::size_t kMaxPrefetchMessageBytes = 16 * PATH_MAX;
 inline constexpr const char* kPrefetchArgument = "--prefetch";
 

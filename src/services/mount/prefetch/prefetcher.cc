@@ -1,5 +1,6 @@
 #include "services/mount/prefetch/prefetcher.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
@@ -7,6 +8,7 @@
 #include <array>
 
 #include "core/base/errors.h"
+#include "core/base/waiting.h"
 #include "services/mount/layers/mount_layout.h"
 #include "services/mount/prefetch/prefetch_process.h"
 #include "services/support/process.h"
@@ -18,6 +20,7 @@ namespace {
 constexpr std::uint32_t kMaxRangeBlockCount = 1024;
 // Holds the longest trace.
 constexpr int kSocketBufferBytes = 4 << 20;
+constexpr auto kStopPollInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -37,6 +40,23 @@ void Prefetcher::prefetch_ranges(std::uint64_t tree_number, std::span<const Pref
     }
   }
   if (!batch.empty()) send_batch(batch);
+}
+
+void Prefetcher::wait_for_ranges(std::uint64_t tree_number, const std::stop_token& stop_token) {
+  const std::scoped_lock reply_lock(reply_mutex_);
+  std::unique_lock lock(mutex_);
+  // `socket_` is replaced if the process ends, which this one then reports.
+  const FileDescriptor socket(::fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0));
+  lock.unlock();
+  const std::string request = concatenate(tree_number, ' ', ++reply_token_, " 0 -", '\0');
+  if (::send(socket.get(), request.data(), request.size(), MSG_DONTWAIT | MSG_NOSIGNAL) < 0) return;
+  // Earlier tokens are those of cancelled waits.
+  for (std::uint32_t token = 0; token != reply_token_ && !stop_token.stop_requested();) {
+    if (wait_until_readable(socket, kStopPollInterval) &&
+        ::recv(socket.get(), &token, sizeof token, MSG_DONTWAIT) <= 0) {
+      return;
+    }
+  }
 }
 
 bool Prefetcher::is_read_ahead(pid_t thread_id) const {

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <mutex>
 #include <span>
+#include <stop_token>
 
 #include "core/base/file_descriptor.h"
 
@@ -34,6 +35,9 @@ class Prefetcher {
   // Has `ranges` read in parallel, roughly in their order. It never blocks on the mount.
   // Prefetching is optional, so a failure or a full queue only drops them.
   void prefetch_ranges(std::uint64_t tree_number, std::span<const PrefetchRange> ranges);
+  // Returns once the tree's ranges have been requested from the kernel or dropped, or after a
+  // request on `stop_token`.
+  void wait_for_ranges(std::uint64_t tree_number, const std::stop_token& stop_token);
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   // Whether no program waits for a request of `thread_id`: the thread prefetches, or has ended.
   [[nodiscard]] bool is_read_ahead(pid_t thread_id) const;
@@ -43,6 +47,9 @@ class Prefetcher {
 
   const std::filesystem::path program_;
   const std::filesystem::path directory_;
+  // Admits one reader of the process's replies, and guards `reply_token_`. It precedes `mutex_`.
+  std::mutex reply_mutex_;
+  std::uint32_t reply_token_ = 0;
   std::mutex mutex_;
   // Changed under `mutex_`.
   std::atomic<pid_t> pid_ = 0;

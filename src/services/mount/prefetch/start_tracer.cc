@@ -85,6 +85,16 @@ void StartTracer::begin_recording(std::shared_ptr<const Tree> tree,
       });
 }
 
+void StartTracer::replay_whole_trace(const Tree& tree, const std::stop_token& stop_token) {
+  const ReadTrace trace = decode_trace(tree.chain.load_trace().bytes, tree.chain.get_tree());
+  for (const auto* ranges : {&trace.replayed_ranges, &trace.candidate_ranges}) {
+    prefetch_blocks(prefetcher_, tree, *ranges);
+    replayed_bytes_ += count_blocks(*ranges) * image::erofs::kBlockBytes;
+  }
+  store_paths(prefetcher_, tree, trace);
+  prefetcher_.wait_for_ranges(tree.number, stop_token);
+}
+
 void StartTracer::announce_container(std::uint64_t tree_number) {
   const std::scoped_lock lock(mutex_);
   const auto entry = recordings_.find(tree_number);

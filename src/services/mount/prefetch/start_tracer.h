@@ -25,6 +25,9 @@ class StartTracer {
 
   // Also replays the trace of `tree`, which is mounted. See StartObservation for `was_layer_cold`.
   void begin_recording(std::shared_ptr<const Tree> tree, std::vector<bool> was_layer_cold);
+  // Reads all that the trace of `tree` has into the kernel's cache. Unlike the other methods, it
+  // waits for that.
+  void replay_whole_trace(const Tree& tree, const std::stop_token& stop_token);
   // Only after this call does the absence of misses count against the tree's trace.
   void announce_container(std::uint64_t tree_number);
   // Ends the recording of the tree, if there is one. Its misses are still stored.
