@@ -33,8 +33,9 @@ void Round::add_write(Word& word) {
 }
 
 std::span<const WordWrite> Round::finish_round() {
-  if (std::exchange(has_stored_lines_, false) && !RACKPOOL_MUTANT(write_log_before_lines))
-    model_.fence_stores();
+  if (std::exchange(has_streamed_lines_, false) && !RACKPOOL_MUTANT(write_log_before_lines))
+    native::fence_stores();
+  order_stores();  // Cached lines, then the log.
   writes_.clear();
   for (Stage& stage :
        std::span(stages_).first(std::min<std::size_t>(stage_count_, stages_.size()))) {

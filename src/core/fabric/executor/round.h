@@ -58,12 +58,19 @@ class Round {
     const std::uint16_t index = positions_[find_position(offset)];
     return index != kNoWord ? words_[index].value : load_current_word(offset);
   }
+  // Whether a write of `size` bytes uses non-temporal stores. On one host they save a large write
+  // the loads of its lines, and cost a fence.
+  [[nodiscard]] bool is_streamed(std::size_t size) const {
+    return !model_.is_coherent() || size > kMaxCachedWriteBytes;
+  }
   // Lines are stored at once, and are not logged. They are visible before the round's log is, and a
   // successor that finds no log executes their requests again.
   void store_lines(const LineWrite& write) {
-    has_stored_lines_ = true;
-    map_pages(memory_.subspan(to_integer(write.offset), write.bytes.size()));
-    model_.store_lines(&memory_[to_integer(write.offset)], write.bytes);
+    std::byte* const destination = &memory_[to_integer(write.offset)];
+    map_pages({destination, write.bytes.size()});
+    if (!is_streamed(write.bytes.size())) return model_.store_lines(destination, write.bytes);
+    has_streamed_lines_ = true;
+    native::stream_lines(destination, write.bytes);
   }
 
   // Returns the writes in order, and begins the next round. They are valid until the next call.
@@ -71,6 +78,7 @@ class Round {
 
  private:
   static constexpr std::uint32_t kNoStage = UINT32_MAX;
+  static constexpr std::size_t kMaxCachedWriteBytes = 1024;
   static constexpr std::uint16_t kNoWord = UINT16_MAX;
   static constexpr std::uint64_t kRegionBytes = 64 << 10;
 
@@ -106,7 +114,7 @@ class Round {
 
   MutableBytes memory_;
   MemoryModel model_;
-  bool has_stored_lines_ = false;
+  bool has_streamed_lines_ = false;
   // By region. This host may have cached a word while another served the pool. After one flush its
   // copies stay current, because it is the only writer.
   std::vector<bool> is_flushed_;

@@ -11,6 +11,9 @@ constexpr std::size_t kMaxRoundLineCount = 1024;
 constexpr std::size_t kMaxRoundPayloadBytes = 4 * kPayloadRingBytes;
 // Beyond this, the processor's stream prefetcher takes over.
 constexpr std::size_t kMaxPrefetchBytes = 1024;
+// In request lines. A small put has about 7 misses, and a core keeps about 24 in flight.
+constexpr std::ptrdiff_t kPrefetchDistance = 3;
+constexpr std::uint64_t kNextBatchProbeInterval = 8;
 // An attach writes a record and a port's line. No command accesses or writes more than one word.
 constexpr std::size_t kMaxRoundWordCount =
     kMaxRoundLineCount * kCommandsPerLine +
@@ -36,8 +39,9 @@ constexpr Duration kMaxWakeDuration = 100us;
 
 RingServer::RingServer(RingServerOptions options)
     : options_(std::move(options)),
-      payload_(kMaxRoundPayloadBytes),
+      payload_(kPayloadRingBytes),
       spin_policy_(kSpinDuration, /*should_yield=*/false) {
+  for (std::size_t index = 0; index < rings_.size(); ++index) reset_ring(RingId::from_index(index));
   recover_state();
 }
 
@@ -51,6 +55,14 @@ void RingServer::stop_serving() {
   thread_.request_stop();
   if (model_.is_coherent()) doorbells_.wake_executor();
   thread_.stop();
+}
+
+void RingServer::reset_ring(RingId id, Incarnation issuer) {
+  rings_[id.get_index()] = {.id = id,
+                            .lines = options_.file_memory + layout_.get_request(id, 0),
+                            .line_mask = get_line_count(id.kind) - 1,
+                            .payload = options_.file_memory + layout_.get_payload_ring(id.node_id),
+                            .issuer = issuer};
 }
 
 void RingServer::recover_state() {
@@ -154,7 +166,7 @@ void RingServer::begin_poll(bool should_poll_all) {
   polled_host_line_count_ = polls_all_host_lines ? kHostRequestLineCount : 1;
   if (model_.is_coherent()) {
     for (const std::size_t index : polled_rings_)
-      __builtin_prefetch(get_request_line(index, rings_[index].next_sequence));
+      __builtin_prefetch(rings_[index].get_line(rings_[index].next_sequence));
     return;
   }
   // No fence precedes these flushes: a stale line is only a request that is noticed later.
@@ -162,8 +174,7 @@ void RingServer::begin_poll(bool should_poll_all) {
     const Ring& ring = rings_[index];
     for (auto sequence = ring.first_cached_sequence;
          sequence < ring.next_sequence + ring.prefetched_line_count; ++sequence) {
-      if (!RACKPOOL_MUTANT(skip_request_flush))
-        native::flush_line(get_request_line(index, sequence));
+      if (!RACKPOOL_MUTANT(skip_request_flush)) native::flush_line(ring.get_line(sequence));
     }
   }
   if (!RACKPOOL_MUTANT(skip_host_request_flush)) {
@@ -173,26 +184,26 @@ void RingServer::begin_poll(bool should_poll_all) {
   native::fence_memory();
   for (const std::size_t index : polled_rings_) {
     Ring& ring = rings_[index];
-    __builtin_prefetch(get_request_line(index, ring.next_sequence));
+    __builtin_prefetch(ring.get_line(ring.next_sequence));
     ring.first_cached_sequence = ring.next_sequence;
   }
   __builtin_prefetch(get_host_request_line(first_polled_host_line_));
 }
 
 RingServer::Activity RingServer::serve_round() {
-  receive_requests();
-  Activity activity = lines_.empty() ? Activity::none : Activity::lease;
-  Bytes payload = payload_;
+  list_arrived_lines();
   responses_.clear();
-  for (const auto& [commands, issuer, ring_kind, sequence] : lines_) {
-    if (ring_kind == RingKind::data) activity = Activity::data;
-    Response& response = responses_.emplace_back(Response{issuer, ring_kind, sequence, {}});
-    ExchangeChain& chain = rings_[RingId{get_node_id(issuer), ring_kind}.get_index()].chain;
-    for (std::size_t index = 0; index < kCommandsPerLine; ++index) {
-      if (commands[index].is_present != 0)
-        response.results[index] = execute_command(issuer, chain, commands[index], payload);
-    }
+  round_payload_bytes_ = 0;
+  // The misses of the next lines overlap the work on the current one.
+  auto prefetched = arrived_lines_.begin();
+  for (auto line = arrived_lines_.begin(); line != arrived_lines_.end(); ++line) {
+    for (; prefetched != arrived_lines_.end() && prefetched - line <= kPrefetchDistance;
+         ++prefetched)
+      prefetch_operands(*prefetched);
+    serve_line(*line);
   }
+  Activity activity = responses_.empty() ? Activity::none : Activity::lease;
+  if (has_response(RingKind::data)) activity = Activity::data;
   for (std::size_t index = 0; index < polled_host_line_count_; ++index) {
     if (serve_host_request(first_polled_host_line_ + index))
       activity = std::max(activity, Activity::lease);
@@ -209,11 +220,17 @@ void RingServer::commit_round() {
   if (std::exchange(has_ended_port_, false)) options_.on_port_ended();
 }
 
+bool RingServer::has_response(RingKind kind) const {
+  return std::ranges::find(responses_, kind, &Response::ring_kind) != responses_.end();
+}
+
 void RingServer::wake_waiters() {
-  native::fence_memory();  // The responses, then the wait words.
+  // The responses, then the wait words. A thread with a data request has polled for long before it
+  // sleeps, so a lost wake-up is rare and adds little to its wait.
+  if (has_response(RingKind::lease)) native::fence_memory();
   std::optional<TimePoint> deadline;
-  for (const ReceivedLine& line : lines_) {
-    if (!doorbells_.wake_waiters({get_node_id(line.issuer), line.ring_kind})) continue;
+  for (const Response& response : responses_) {
+    if (!doorbells_.wake_waiters({get_node_id(response.incarnation), response.ring_kind})) continue;
     const TimePoint now = options_.runtime.get_time();
     deadline = deadline.value_or(now + kMaxWakeDuration);
     if (now > *deadline) return;
@@ -240,40 +257,45 @@ bool RingServer::commit_progress() {
   return false;
 }
 
-// The first two passes only prefetch what the lines announce, so that the misses of all rings
-// overlap. Consumed lines were flushed, so a line after the first is usually current.
-void RingServer::receive_requests() {
+// The first pass only prefetches the lines that each first line announces, so that the misses of
+// all rings overlap. Consumed lines were flushed, so a line after the first is usually current.
+void RingServer::list_arrived_lines() {
   std::erase_if(polled_rings_, [this](std::size_t index) {
     Ring& ring = rings_[index];
-    if (ring.issuer == Incarnation::none) return true;
-    if (!has_request(index, ring.next_sequence)) return true;
-    // An ordered command follows the previous one of `lines_`, so a ring's lines must be adjacent.
+    if (ring.issuer == Incarnation::none || !has_arrived(ring, ring.next_sequence)) return true;
+    // An ordered command follows the previous one of the round, so a ring's lines must be adjacent.
     const std::uint64_t poll_count = poller_.get_poll_count();
     if (std::exchange(ring.visited_poll, poll_count) == poll_count) return true;
-    prefetch_request(index, ring.next_sequence);
+    const std::uint64_t following_count = load_following_count(ring, ring.next_sequence);
+    for (std::uint64_t count = 1; count <= following_count; ++count)
+      __builtin_prefetch(ring.get_line(ring.next_sequence + count));
     return false;
   });
-  for (const std::size_t index : polled_rings_) {
-    for (auto sequence = rings_[index].next_sequence + 1; has_request(index, sequence); ++sequence)
-      prefetch_request(index, sequence);
-  }
-  lines_.clear();
-  payload_bytes_ = 0;
+  arrived_lines_.clear();
   for (const std::size_t index : polled_rings_) {
     poller_.mark_active(index);
-    const std::size_t line_count = lines_.size();
-    while (lines_.size() < kMaxRoundLineCount && receive_line(index)) {
+    Ring& ring = rings_[index];
+    for (std::uint64_t sequence = ring.next_sequence;; ++sequence) {
+      arrived_lines_.emplace_back(&ring, ring.issuer, sequence, sequence == ring.next_sequence);
+      if (arrived_lines_.size() >= kMaxRoundLineCount) break;
+      if (load_following_count(ring, sequence) != 0) {
+        if (!has_arrived(ring, sequence + 1)) break;
+        continue;
+      }
+      // Across hosts, the line after a batch is a miss, and is empty unless threads share the ring.
+      if (!model_.is_coherent() && !ring.had_next_batch && sequence % kNextBatchProbeInterval != 0)
+        break;
+      const bool has_next_batch = has_arrived(ring, sequence + 1);
+      ring.had_next_batch = has_next_batch || !arrived_lines_.back().is_first;
+      if (!has_next_batch) break;
     }
-    const bool is_round_full = line_count == kMaxRoundLineCount ||
-                               payload_bytes_ + kPayloadRingBytes > kMaxRoundPayloadBytes;
-    if (is_round_full && lines_.size() == line_count) postponed_rings_.push_back(index);
   }
 }
 
 // The line is not verified yet, but a prefetch of any address is harmless.
-void RingServer::prefetch_request(std::size_t ring_index, std::uint64_t sequence) const {
-  const RingId id = RingId::from_index(ring_index);
-  const auto line = load_cached_line<RequestLine>(get_request_line(ring_index, sequence));
+void RingServer::prefetch_operands(const ArrivedLine& arrived) {
+  const Ring& ring = *arrived.ring;
+  const auto line = load_cached_line<RequestLine>(ring.get_line(arrived.sequence));
   for (const Command& command : line.commands) {
     if (command.is_present == 0) continue;
     const std::byte* const target = device_.get_address(PoolOffset{0}) + command.offset;
@@ -282,51 +304,60 @@ void RingServer::prefetch_request(std::size_t ring_index, std::uint64_t sequence
       continue;
     }
     const auto [position, size] = std::bit_cast<PayloadRange>(command.operand);
-    const std::byte* const source =
-        options_.file_memory + layout_.get_payload_ring(id.node_id) + position;
+    const bool is_streamed = executor_.get_memory().is_streamed(size);
     for (std::size_t done = 0; done < std::min<std::size_t>(size, kMaxPrefetchBytes);
          done += kLineBytes) {
-      __builtin_prefetch(source + done);
-      if (model_.is_coherent()) prefetch_for_store(target + done);
+      __builtin_prefetch(ring.payload + position + done);
+      if (!is_streamed) prefetch_for_store(target + done);
     }
   }
-  const bool is_first = sequence == rings_[ring_index].next_sequence;
-  const std::uint64_t end = line.commands[0].following_line_count % kDataRingLineCount + 1;
-  for (std::uint64_t count = is_first ? 1 : end; count <= end; ++count)
-    __builtin_prefetch(get_request_line(ring_index, sequence + count));
+  // A node on this host flushes its port's line at each check.
+  if (!model_.is_coherent())
+    __builtin_prefetch(device_.get_address(Geometry::get_port_offset(ring.id.node_id)));
 }
 
-bool RingServer::receive_line(std::size_t ring_index) {
-  Ring& ring = rings_[ring_index];
-  if (!has_request(ring_index, ring.next_sequence)) return false;
-  const auto line = load_cached_line<RequestLine>(get_request_line(ring_index, ring.next_sequence));
-  if (!line.is_valid(RequestLine::make_tag(ring.issuer, ring.next_sequence))) return false;
-  const RingId id = RingId::from_index(ring_index);
-  const std::size_t previous_payload_bytes = payload_bytes_;
+void RingServer::serve_line(const ArrivedLine& arrived) {
+  Ring& ring = *arrived.ring;
+  if (arrived.sequence != ring.next_sequence) return;
+  const auto line = load_cached_line<RequestLine>(ring.get_line(arrived.sequence));
+  if (!line.is_valid(RequestLine::make_tag(arrived.issuer, arrived.sequence))) return;
+  const bool has_write = line.commands[0].kind == to_integer(kWriteKind);
+  if (responses_.size() == kMaxRoundLineCount ||
+      (has_write && round_payload_bytes_ >= kMaxRoundPayloadBytes)) {
+    if (arrived.is_first) postponed_rings_.push_back(ring.id.get_index());
+    return;
+  }
+  MutableBytes free_bytes = payload_;
   for (const Command& command : line.commands) {
-    if (command.kind == to_integer(kWriteKind) && !receive_payload(id.node_id, command)) {
-      payload_bytes_ = previous_payload_bytes;
-      return false;
-    }
+    if (command.kind == to_integer(kWriteKind) && !receive_payload(ring, command, free_bytes))
+      return;
   }
+  round_payload_bytes_ += payload_.size() - free_bytes.size();
   ring.prefetched_line_count = line.commands[0].following_line_count + 1U;
-  lines_.push_back({line.commands, ring.issuer, id.kind, ring.next_sequence++});
-  return true;
+  ++ring.next_sequence;
+
+  Response& response = responses_.emplace_back();
+  response.incarnation = arrived.issuer;
+  response.ring_kind = ring.id.kind;
+  response.sequence = arrived.sequence;
+  Bytes payload = payload_;
+  for (std::size_t index = 0; index < kCommandsPerLine; ++index) {
+    if (line.commands[index].is_present == 0) continue;
+    response.results[index] =
+        execute_command(arrived.issuer, ring.chain, line.commands[index], payload);
+  }
 }
 
-bool RingServer::receive_payload(NodeId node_id, const Command& command) {
+bool RingServer::receive_payload(const Ring& ring, const Command& command,
+                                 MutableBytes& free_bytes) const {
   const auto [position, size] = std::bit_cast<PayloadRange>(command.operand);
-  if (std::uint64_t{position} + size > kPayloadRingBytes || size > payload_.size() - payload_bytes_)
-    return false;
-  const std::byte* const source =
-      options_.file_memory + layout_.get_payload_ring(node_id) + position;
-  const MutableBytes copy = std::span(payload_).subspan(payload_bytes_, size);
-  native::load_cached_bytes(source, copy);
+  if (std::uint64_t{position} + size > kPayloadRingBytes || size > free_bytes.size()) return false;
+  const MutableBytes copy = free_bytes.first(size);
+  native::load_cached_bytes(ring.payload + position, copy);
   // The next attempt and the ring's next lap then find current lines, after the next poll's fence.
-  if (!RACKPOOL_MUTANT(skip_payload_flush)) model_.flush_range(source, size);
-  if (!RACKPOOL_MUTANT(skip_payload_checksum) && hash_bytes(copy) != command.expected) return false;
-  payload_bytes_ += size;
-  return true;
+  if (!RACKPOOL_MUTANT(skip_payload_flush)) model_.flush_range(ring.payload + position, size);
+  free_bytes = free_bytes.subspan(size);
+  return RACKPOOL_MUTANT(skip_payload_checksum) || hash_bytes(copy) == command.expected;
 }
 
 std::uint64_t RingServer::execute_command(Incarnation issuer, ExchangeChain& chain,
@@ -374,7 +405,7 @@ bool RingServer::serve_host_request(std::size_t index) {
         poller_.remove_port(node_id);
         poller_.add_port(node_id);
         for (const RingKind kind : {RingKind::lease, RingKind::data})
-          rings_[RingId{node_id, kind}.get_index()] = {.issuer = request->incarnation};
+          reset_ring({node_id, kind}, request->incarnation);
       }
       break;
     case HostRequest::Kind::release:

@@ -40,6 +40,14 @@ class RingServer {
 
  private:
   struct Ring {
+    [[nodiscard]] const std::byte* get_line(std::uint64_t sequence) const {
+      return lines + (sequence & line_mask) * kLineBytes;
+    }
+
+    RingId id;
+    const std::byte* lines;
+    std::uint64_t line_mask;
+    const std::byte* payload;
     // Incarnation::none unless the ring is served.
     Incarnation issuer = Incarnation::none;
     std::uint64_t next_sequence = 0;
@@ -51,15 +59,21 @@ class RingServer {
     std::uint64_t visited_poll = 0;
     // Of the last batch, whose lines may arrive in several rounds.
     ExchangeChain chain;
+    // Whether the last probe after the end of a batch found another batch.
+    bool had_next_batch = false;
   };
-  struct ReceivedLine {
-    std::array<Command, kCommandsPerLine> commands;
+  // A request line whose tag has arrived. The rest of it may not have.
+  struct ArrivedLine {
+    Ring* ring;
+    // The round may close the ring, and then still answers the line.
     Incarnation issuer;
-    RingKind ring_kind;
     std::uint64_t sequence;
+    // Among the ring's lines in this round.
+    bool is_first;
   };
   enum class Activity { none, lease, data };
 
+  void reset_ring(RingId id, Incarnation issuer = Incarnation::none);
   void recover_state();
   void recover_ring(RingId id, Incarnation issuer);
   // Each is a step of `thread_`, and returns how long to sleep before the next one.
@@ -70,28 +84,34 @@ class RingServer {
   void begin_poll(bool should_poll_all);
   Activity serve_round();
   void commit_round();
+  [[nodiscard]] bool has_response(RingKind kind) const;
   void wake_waiters();
   // Returns false, and ends the service, if the pool file is stale.
   bool commit_progress();
 
-  [[nodiscard]] const std::byte* get_request_line(std::size_t ring_index,
-                                                  std::uint64_t sequence) const {
-    return options_.file_memory + layout_.get_request(RingId::from_index(ring_index), sequence);
-  }
   [[nodiscard]] const std::byte* get_host_request_line(std::size_t index) const {
     return options_.file_memory + layout_.get_host_request(index);
   }
-  void receive_requests();
-  // Whether the line has the tag of `sequence`. The rest of it may not have arrived.
-  [[nodiscard]] bool has_request(std::size_t ring_index, std::uint64_t sequence) const {
-    return native::load_cached_word(get_request_line(ring_index, sequence)) ==
-           RequestLine::make_tag(rings_[ring_index].issuer, sequence);
+  [[nodiscard]] static bool has_arrived(const Ring& ring, std::uint64_t sequence) {
+    return native::load_cached_word(ring.get_line(sequence)) ==
+           RequestLine::make_tag(ring.issuer, sequence);
   }
-  void prefetch_request(std::size_t ring_index, std::uint64_t sequence) const;
-  // Returns whether it has appended the ring's next line to `lines_`.
-  [[nodiscard]] bool receive_line(std::size_t ring_index);
-  // Appends the lines of a write to `payload_`. Returns false if they have not arrived intact.
-  [[nodiscard]] bool receive_payload(NodeId node_id, const Command& command);
+  // Returns how many lines of its batch follow the line. It is only a hint.
+  [[nodiscard]] static std::uint64_t load_following_count(const Ring& ring,
+                                                          std::uint64_t sequence) {
+    const std::uint64_t word =
+        native::load_cached_word(ring.get_line(sequence) + offsetof(RequestLine, commands));
+    return std::bit_cast<Command>(std::array<std::uint64_t, 3>{word}).following_line_count &
+           ring.line_mask;
+  }
+  void list_arrived_lines();
+  void prefetch_operands(const ArrivedLine& arrived);
+  // Executes the line and appends its response, unless it is incomplete or the round is full.
+  void serve_line(const ArrivedLine& arrived);
+  // Copies the lines of a write to the start of `free_bytes`, and removes that part. Returns false
+  // if they have not arrived intact.
+  [[nodiscard]] bool receive_payload(const Ring& ring, const Command& command,
+                                     MutableBytes& free_bytes) const;
   // Removes the lines of a write from `payload`.
   [[nodiscard]] std::uint64_t execute_command(Incarnation issuer, ExchangeChain& chain,
                                               const Command& command, Bytes& payload);
@@ -118,10 +138,10 @@ class RingServer {
   std::vector<std::size_t> polled_rings_;
   std::size_t first_polled_host_line_ = 0;
   std::size_t polled_host_line_count_ = 0;
-  std::vector<ReceivedLine> lines_;
-  // A private copy, because a node can still change its ring after the verification.
+  std::vector<ArrivedLine> arrived_lines_;
+  // A private copy for one request line, because a node can change its ring after the verification.
   std::vector<std::byte> payload_;
-  std::size_t payload_bytes_ = 0;
+  std::size_t round_payload_bytes_ = 0;
   std::vector<Response> responses_;
   bool has_ended_port_ = false;
 
