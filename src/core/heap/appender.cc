@@ -31,7 +31,8 @@ void AppendReport::move_to(AppendReport& other) {
   other.discarded_count += std::exchange(discarded_count, 0);
 }
 
-Appender::Appender(Heap& heap) : heap_(heap) {
+Appender::Appender(Heap& heap)
+    : heap_(heap), max_deferred_bytes_(heap.port_.get_max_commit_bytes()) {
   const std::lock_guard lock(heap_.appenders_mutex_);
   heap_.appenders_.push_back(this);
 }
@@ -83,6 +84,31 @@ std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t
   return block.offset;
 }
 
+bool Appender::try_defer_lines(const LineWrite& lines) {
+  const std::size_t size = deferred_bytes_.size() + lines.bytes.size();
+  if (size > max_deferred_bytes_) return false;
+  deferred_bytes_.reserve(max_deferred_bytes_);
+  deferred_bytes_.insert(deferred_bytes_.end(), lines.bytes.begin(), lines.bytes.end());
+  deferred_writes_.push_back({lines.offset, Bytes(deferred_bytes_).last(lines.bytes.size())});
+  may_have_deferred_lines_ = true;
+  return true;
+}
+
+void Appender::commit(std::span<WordOperation> operations) {
+  if (std::exchange(may_have_deferred_lines_, false)) {
+    const std::lock_guard lock(mutex_);
+    if (!deferred_writes_.empty()) return commit_deferred_lines(operations);
+  }
+  if (!operations.empty()) heap_.port_.execute_unordered(operations);
+}
+
+void Appender::commit_deferred_lines(std::span<WordOperation> operations) {
+  progress_.increment_count();
+  heap_.port_.commit(deferred_writes_, operations);
+  deferred_writes_.clear();
+  deferred_bytes_.clear();
+}
+
 void Appender::begin_commit() {
   const std::lock_guard lock(mutex_);
   progress_.increment_count();
@@ -90,6 +116,8 @@ void Appender::begin_commit() {
 }
 
 void Appender::discard_blocks(std::span<const Discarded> blocks) {
+  // A filler must follow the object that it replaces.
+  send_deferred_lines();
   const std::lock_guard lock(mutex_);
   std::vector<FillerLine> fillers;
   std::vector<LineWrite> writes;
@@ -115,6 +143,10 @@ void Appender::release_chunk() {
 }
 
 void Appender::move_report_to(AppendReport& report) {
+  if (!deferred_writes_.empty() && !RACKPOOL_MUTANT(seal_past_deferred_lines)) {
+    RACKPOOL_EVENT(deferred_lines_sent_by_sealing);
+    commit_deferred_lines({});
+  }
   release_chunk();
   recent_bytes_ /= 2;
   report_.move_to(report);

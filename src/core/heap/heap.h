@@ -2,12 +2,12 @@
 // last commit has ended. Sessions append to them, and one thread seals them.
 //
 // Invariants:
-// 1. A block is reserved, stored and flushed under its appender's mutex. `seal` takes every such
-//    mutex after it has fixed the new prefixes, so no store is outstanding below them.
+// 1. A block is reserved, and stored and flushed or deferred, under its appender's mutex. Deferred
+//    lines are sent under it too. `seal` takes every such mutex after it has fixed the new
+//    prefixes, and sends the deferred lines, so no store is outstanding below them.
 // 2. A segment stays open while an appender lists a block of it as uncommitted.
 // 3. A session that stalls with one of these mutexes gets its node fenced, as if it had stalled in
-// a
-//    read section. Nothing could be sealed or reclaimed otherwise.
+//    a read section. Nothing could be sealed or reclaimed otherwise.
 //
 // Lock order: the list of appenders, an appender, the segments.
 #pragma once
@@ -60,9 +60,9 @@ class Appender {
   ~Appender();
 
   // Reserves `bytes` for one block or for several adjacent ones, and calls `write(offset)`, which
-  // must store and flush each of them without waiting for anything else. Returns nullopt if the
-  // heap needs another segment. Unless `aligned_position` is zero, that byte of the block lands on
-  // a multiple of kSealBytes, and `bytes` includes kSealBytes for the padding.
+  // must store and flush or defer each of them without waiting for anything else. Returns nullopt
+  // if the heap needs another segment. Unless `aligned_position` is zero, that byte of the block
+  // lands on a multiple of kSealBytes, and `bytes` includes kSealBytes for the padding.
   template <typename Write>
   [[nodiscard]] std::optional<PoolOffset> try_append(ObjectKind kind, std::uint64_t bytes,
                                                      std::uint64_t aligned_position,
@@ -71,6 +71,15 @@ class Appender {
     const std::optional<PoolOffset> offset = reserve_bytes(kind, bytes, aligned_position);
     if (offset) write(*offset);
     return offset;
+  }
+  // For `write`. Copies `lines`, which then share the round trip of the next `commit`. Returns
+  // false if they exceed what the port's commit carries.
+  [[nodiscard]] bool try_defer_lines(const LineWrite& lines);
+  // As Port::commit, with the deferred lines. Until this call or `send_deferred_lines`, no word may
+  // reference their blocks.
+  void commit(std::span<WordOperation> operations);
+  void send_deferred_lines() {
+    if (may_have_deferred_lines_) commit({});
   }
   // A `write` that takes many round trips must increment it between them.
   [[nodiscard]] ProgressCounter& get_progress() { return progress_; }
@@ -81,7 +90,10 @@ class Appender {
   // filler, even if it is sealed, so that `restore` cannot take it for a saved value.
   void discard_blocks(std::span<const Discarded> blocks);
   // Declares that no block which was appended so far will be linked later.
-  void end_commits() { is_committing_.store(false, std::memory_order_release); }
+  void end_commits() {
+    send_deferred_lines();
+    is_committing_.store(false, std::memory_order_release);
+  }
 
  private:
   friend class Heap;
@@ -89,9 +101,13 @@ class Appender {
   std::optional<PoolOffset> reserve_bytes(ObjectKind kind, std::uint64_t bytes,
                                           std::uint64_t aligned_position);
   void release_chunk();
+  void commit_deferred_lines(std::span<WordOperation> operations);
   void move_report_to(AppendReport& report);
 
   Heap& heap_;
+  const std::size_t max_deferred_bytes_;
+  // Only the session uses it. The sealing thread may have sent the lines.
+  bool may_have_deferred_lines_ = false;
   // Guards all below. The sealing thread is the only other that takes it.
   Mutex mutex_;
   ProgressCounter progress_;
@@ -99,6 +115,9 @@ class Appender {
   PoolRange chunk_;
   // The bytes of values that were appended lately. Each sealing halves it.
   std::uint64_t recent_bytes_ = 0;
+  // The elements of `deferred_writes_` point into `deferred_bytes_`, which never reallocates.
+  std::vector<LineWrite> deferred_writes_;
+  std::vector<std::byte> deferred_bytes_;
   // Its `uncommitted` counts only while `is_committing_`, which is cleared without the mutex.
   AppendReport report_;
   std::atomic<bool> is_committing_{false};

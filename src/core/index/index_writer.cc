@@ -266,9 +266,10 @@ void IndexWriter::plan_batch(std::span<Commit* const> commits, bool may_abort) {
   }
 }
 
-void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_abort) {
+void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_abort,
+                                   Appender& appender) {
   plan_batch(commits, may_abort);
-  port_.execute_unordered(changes_);
+  appender.commit(changes_);
   std::size_t insert_count = 0;
   for (std::size_t index = 0; index < changes_.size(); ++index) {
     const Attempt& attempt = attempts_[index];

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "core/base/runtime.h"
+#include "core/heap/heap.h"
 #include "core/index/bucket_check.h"
 #include "core/index/damage_reporter.h"
 #include "core/index/insert_plan.h"
@@ -43,8 +44,8 @@ struct Commit {
   };
 
   Probe probe;
-  // The object to link, whose flush is complete. An empty slot erases the key, but
-  // in a transaction it only checks `expected`.
+  // The object to link, whose flush is complete or deferred. An empty slot erases the key, but in a
+  // transaction it only checks `expected`.
   Slot object;
   std::optional<Version> expected;
   // Both are set by each attempt. `unlinked` is the reference that it removed from the index,
@@ -90,10 +91,11 @@ class IndexWriter {
   // all have one, and need no object yet.
   void check_conditions(std::span<Commit* const> commits);
   // Makes one attempt at each of `commits`, whose keys are distinct, in the round trips of one. A
-  // pending transaction on a key is aborted if `may_abort`, and otherwise causes a retry.
-  void try_commit_batch(std::span<Commit* const> commits, bool may_abort);
+  // pending transaction on a key is aborted if `may_abort`, and otherwise causes a retry. The first
+  // changes carry the deferred lines of `appender`.
+  void try_commit_batch(std::span<Commit* const> commits, bool may_abort, Appender& appender);
   // The same for puts of values, whose keys may repeat. Those of one key commit in order.
-  void try_commit_in_order(std::span<Commit* const> commits);
+  void try_commit_in_order(std::span<Commit* const> commits, Appender& appender);
   // The same for at most kMaxAtomicWriteCount values, of which it links all or none. Returns the
   // outcome for all of them. `epoch` is that of the read section. See
   // Transaction::claim_descriptor for `is_urgent`.
@@ -173,7 +175,7 @@ class IndexWriter {
   // The stages of `try_commit_in_order`. The first fills `steps_` and `first_commits_`, and the
   // second places the tentative slots.
   void link_repeated_keys(std::span<Commit* const> commits);
-  void prepare_steps();
+  void prepare_steps(Appender& appender);
   void execute_steps();
 
   Commit::Outcome get_lost_race_outcome(const Attempt& attempt, Slot winner);

@@ -55,7 +55,7 @@ void ObjectWriter::store_chunks(PoolOffset offset, const ObjectHeader& header,
   for (std::size_t first = 0; first < value.size(); first += kStoreBytes) {
     const Bytes part = value.subspan(first, std::min(kStoreBytes, value.size() - first));
     for (std::size_t position = 0; position < part.size(); position += kChunkBytes) {
-      progress_.increment_count();
+      appender_.get_progress().increment_count();
       const std::size_t index = (first + position) / kChunkBytes;
       const Bytes chunk = part.subspan(position, std::min(kChunkBytes, part.size() - position));
       const std::uint64_t checksum = ObjectHeader::compute_checksum(identity, index, chunk);
@@ -77,6 +77,7 @@ void ObjectWriter::store_staged_bytes() {
   if (staged_.size == 0) return;
   const LineWrite write{staged_.offset, {buffer_.data(), std::exchange(staged_.size, 0)}};
   if (RACKPOOL_MUTANT(skip_object_flush)) return port_.store(write.offset, write.bytes);
+  if (!RACKPOOL_MUTANT(skip_flush_barrier) && appender_.try_defer_lines(write)) return;
   port_.store_and_flush({&write, 1});
 }
 

@@ -1,7 +1,7 @@
 // Encodes objects, and stores and flushes adjacent ones together.
 #pragma once
 
-#include "core/heap/progress_counter.h"
+#include "core/heap/heap.h"
 #include "core/index/object_format.h"
 #include "core/index/scratch.h"
 
@@ -10,14 +10,14 @@ namespace rackpool {
 // One thread uses it at a time.
 class ObjectWriter {
  public:
-  // It increments `progress` for each chunk of a large value.
-  ObjectWriter(Port& port, ProgressCounter& progress) : port_(port), progress_(progress) {}
+  // Its calls run inside `appender.try_append`.
+  ObjectWriter(Port& port, Appender& appender) : port_(port), appender_(appender) {}
 
   // Adds the object for the block of `slot`, with the checks of `header` filled in. That block
   // directly follows the one that was added before, unless `flush_objects` was called in between.
   void add_object(Slot slot, const Probe& probe, const ObjectHeader& header, Bytes value,
                   ExpiryTime expiry = {});
-  // When it returns, each added object has reached the pool.
+  // When it returns, each added object has reached the pool, or `appender` has deferred the rest.
   void flush_objects();
 
  private:
@@ -26,7 +26,7 @@ class ObjectWriter {
   void store_staged_bytes();
 
   Port& port_;
-  ProgressCounter& progress_;
+  Appender& appender_;
   // The first `staged_.size` bytes of `buffer_` are not stored yet.
   PoolRange staged_;
   LineAlignedVector<std::byte> buffer_;

@@ -33,7 +33,7 @@ void IndexWriter::link_repeated_keys(std::span<Commit* const> commits) {
   }
 }
 
-void IndexWriter::prepare_steps() {
+void IndexWriter::prepare_steps(Appender& appender) {
   operations_.clear();
   auto step = steps_.begin();
   for (std::size_t index = 0; index < attempts_.size(); ++index) {
@@ -46,7 +46,7 @@ void IndexWriter::prepare_steps() {
     if (step->is_tentative) operations_.push_back(change);
   }
   if (operations_.empty()) return;
-  port_.execute_unordered(operations_);
+  appender.commit(operations_);
   std::erase_if(attempts_, [](const Attempt& attempt) { return !attempt.is_insert(); });
   reload_buckets();
   step = steps_.begin();
@@ -88,10 +88,11 @@ void IndexWriter::execute_steps() {
   }
 }
 
-void IndexWriter::try_commit_in_order(std::span<Commit* const> commits) {
+void IndexWriter::try_commit_in_order(std::span<Commit* const> commits, Appender& appender) {
   link_repeated_keys(commits);
   plan_batch(first_commits_, /*may_abort=*/false);
-  prepare_steps();
+  prepare_steps(appender);
+  appender.send_deferred_lines();
   execute_steps();
   operations_.clear();
   for (const Step& step : steps_) {

@@ -161,7 +161,7 @@ std::uint64_t Committer::find_busy_keys(std::span<Commit* const> commits,
 void Committer::commit_one(Commit& commit) {
   const std::array commits{&commit};
   retry_commits(commits, [&](bool may_abort) {
-    index_.try_commit_batch(commits, may_abort);
+    index_.try_commit_batch(commits, may_abort, objects_.get_appender());
     return commit.outcome;
   });
   reservation_.release_keys();
@@ -186,7 +186,7 @@ void Committer::attempt_first_writes(std::span<Publish> publishes) {
   index_.reserve_scratch(commits_.size());
   if (!commits_.empty()) {
     const SectionGuard section(sections_);
-    index_.try_commit_batch(commits_, false);
+    index_.try_commit_batch(commits_, false, objects_.get_appender());
   }
   index_.report_damage();
   for (const Commit* commit : commits_) objects_.discard_unlinked(*commit);
@@ -211,7 +211,7 @@ std::size_t Committer::attempt_in_order(std::span<Publish> publishes) {
   index_.reserve_scratch(commits_.size());
   {
     const SectionGuard section(sections_);
-    index_.try_commit_in_order(commits_);
+    index_.try_commit_in_order(commits_, objects_.get_appender());
   }
   index_.report_damage();
   for (const Commit* commit : commits_) objects_.discard_unlinked(*commit);
@@ -224,6 +224,7 @@ Duration Committer::get_transaction_timeout() const {
 
 // Other writers abort a transaction that delays them, so a slow node can lose every race.
 Outcome Committer::commit_transaction(std::span<Publish> publishes) {
+  objects_.get_appender().send_deferred_lines();
   commits_.clear();
   for (Publish& publish : publishes) commits_.push_back(&publish.commit);
   const PoolParameters& parameters = layout_.parameters;

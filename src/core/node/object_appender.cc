@@ -17,7 +17,7 @@ ObjectAppender::ObjectAppender(Port& port, const Layout& layout, Heap& heap, All
       node_sequence_(next_sequence),
       lease_tick_count_(layout.parameters.lease_duration / layout.parameters.tick_interval),
       appender_(heap),
-      objects_(port, appender_.get_progress()) {}
+      objects_(port, appender_) {}
 
 PublishRun ObjectAppender::find_run(std::span<Publish> publishes) const {
   const std::uint64_t max_bytes =

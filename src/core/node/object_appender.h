@@ -65,6 +65,8 @@ class ObjectAppender {
   [[nodiscard]] Status append_values(const PublishRun& run, bool may_wait, Duration& wait_duration);
   [[nodiscard]] Status append_page(Publish& page, bool may_wait);
 
+  // Each commit of an appended object goes through it, or follows its `send_deferred_lines`.
+  [[nodiscard]] Appender& get_appender() { return appender_; }
   // As Appender::begin_commit.
   void begin_commit() { appender_.begin_commit(); }
   // Notes the block that an attempt at `commit` has unlinked, if any.

@@ -17,6 +17,7 @@ class SimulatedLink final : public Link {
   void execute(std::span<WordOperation> operations) override;
   void read_lines(std::span<const LineRead> reads) override;
   void write_lines(std::span<const LineWrite> writes) override;
+  [[nodiscard]] std::size_t get_max_commit_bytes() const override { return 1024; }
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {

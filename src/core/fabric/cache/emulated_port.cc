@@ -149,6 +149,12 @@ void EmulatedPort::execute_by_shard(std::span<WordOperation> operations) {
   if (!operations.empty()) metered_link_.execute_by_shard(operations);
 }
 
+void EmulatedPort::commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) {
+  const MappingAccessScope scope(get_link());
+  can_access_mapping() ? get_link().commit(writes, operations)
+                       : metered_link_.commit(writes, operations);
+}
+
 std::uint64_t EmulatedPort::load_word(PoolOffset offset) {
   const MappingAccessScope scope(get_link());
   if (!can_access_mapping() || !device_->is_word(offset)) return Port::load_word(offset);

@@ -41,6 +41,7 @@ class EmulatedPort final : public Port {
 
   void execute(std::span<WordOperation> operations) override;
   void execute_by_shard(std::span<WordOperation> operations) override;
+  void commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) override;
   [[nodiscard]] std::uint64_t load_word(PoolOffset offset) override;
   void load_word_ranges(std::span<const LineRead> reads) override;
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override;

@@ -21,6 +21,12 @@ class MeteredLink {
     count_round_trip(atomic_count_, std::ranges::count_if(operations, &WordOperation::is_atomic));
     link_.execute_by_shard(operations);
   }
+  void commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) {
+    count_round_trip(flushed_line_count_, count_lines(writes));
+    atomic_count_.fetch_add(std::ranges::count_if(operations, &WordOperation::is_atomic),
+                            std::memory_order_relaxed);
+    link_.commit(writes, operations);
+  }
   void read_lines(std::span<const LineRead> reads, const ReadObserver& observer = {}) {
     round_trip_count_.fetch_add(1, std::memory_order_relaxed);
     link_.stream_lines(reads, observer);

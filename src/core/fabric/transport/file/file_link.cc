@@ -71,6 +71,18 @@ class FileLink final : public Link {
     if (begin_round_trip() && !mailbox_.execute_request({.writes = writes})) detach();
   }
 
+  void commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) override {
+    const MappingAccessScope scope(*this);
+    for (WordOperation& operation : operations) operation.result = kAllOnes;
+    if (begin_round_trip(operations) &&
+        !mailbox_.execute_request({writes, operations, /*is_ordered=*/false}))
+      detach();
+  }
+
+  [[nodiscard]] std::size_t get_max_commit_bytes() const override {
+    return ring::kPayloadRingBytes;
+  }
+
   void revoke(std::span<const Incarnation> incarnations) override {
     const MappingAccessScope scope(*this);
     if (!begin_round_trip()) return;

@@ -73,21 +73,22 @@ void NativeLink::wait_for_faulty_link() {
   if (!wait_for_faults(runtime, runtime.get_time(), timeout_, load_faults)) detach();
 }
 
-void NativeLink::execute_batch(std::span<WordOperation> operations, bool is_ordered) {
+void NativeLink::execute_request(const ring::Request& request) {
+  const std::span operations = request.operations;
   const MappingAccessScope access_scope(*this);
   wait_for_link();
-  bool has_change = false;
+  bool has_change = !request.writes.empty();
   for (WordOperation& operation : operations) {
     operation.result = kAllOnes;
     has_change |= !operation.is_intact_load();
     if (!device_.is_word(operation.offset)) detach();
   }
   if (!appears_attached()) return;
-  if (!has_change) return execute_loads(operations, is_ordered);
+  if (!has_change) return execute_loads(operations, request.is_ordered);
   if (incarnation_ == Incarnation::none) return;
   // From a denied operation on, the pool process answers with all-ones.
-  if (!mailbox_.execute_request({.operations = operations, .is_ordered = is_ordered}) ||
-      (operations.back().result == kAllOnes && !is_attached())) {
+  if (!mailbox_.execute_request(request) ||
+      (!operations.empty() && operations.back().result == kAllOnes && !is_attached())) {
     detach();
   }
 }

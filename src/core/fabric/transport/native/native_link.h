@@ -20,16 +20,22 @@ class NativeLink final : public Link {
 
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
   void execute(std::span<WordOperation> operations) override {
-    execute_batch(operations, /*is_ordered=*/true);
+    execute_request({.operations = operations});
   }
   void read_lines(std::span<const LineRead> reads) override;
   void write_lines(std::span<const LineWrite> writes) override;
+  void commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) override {
+    execute_request({writes, operations, /*is_ordered=*/false});
+  }
+  [[nodiscard]] std::size_t get_max_commit_bytes() const override {
+    return ring::kPayloadRingBytes;
+  }
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
   [[nodiscard]] bool try_release_mappings() override;
 
   // The rest is for NativePort.
-  void execute_batch(std::span<WordOperation> operations, bool is_ordered);
+  void execute_request(const ring::Request& request);
   [[nodiscard]] bool is_mapped() const { return is_mapped_.load(std::memory_order_relaxed); }
   [[nodiscard]] const Device& get_device() const { return device_; }
   // The next three need a MappingAccessScope.

@@ -27,7 +27,7 @@ class NativePort final : public Port {
 
   void execute(std::span<WordOperation> operations) override { link_.execute(operations); }
   void execute_unordered(std::span<WordOperation> operations) override {
-    link_.execute_batch(operations, /*is_ordered=*/false);
+    link_.execute_request({.operations = operations, .is_ordered = false});
   }
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override;
 
