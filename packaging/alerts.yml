@@ -86,3 +86,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A failed host may still write to the pool; cut it off and run rackpool fence"
+      - alert: RackPoolDeviceFailed
+        expr: min by (job) (rackpool_pool_devices{state="failed"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A device of the pool has failed; rackpool status names it"
+      - alert: RackPoolNotRedundant
+        expr: max by (job) (rackpool_pool_redundant) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Part of the pool has only one copy, so another failure can lose values"
+      - alert: RackPoolEtcdUnreachable
+        expr: max by (job) (rackpool_pool_etcd_reachable) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No device reaches etcd, so the failure of a device would stop the pool"

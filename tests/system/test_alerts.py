@@ -17,7 +17,8 @@ INSTANCES = ["first:9470", "second:9470"]
 BASELINE = {"up": "1x30", "rackpool_pool_capacity_bytes": "100x30",
             "rackpool_pool_index_capacity": "100x30",
             'rackpool_pool_index_entries{kind="page"}': "40x30",
-            "rackpool_image_pulls_total": "0+80x30"}
+            "rackpool_image_pulls_total": "0+80x30",
+            "rackpool_pool_redundant": "1x30", "rackpool_pool_etcd_reachable": "1x30"}
 # For each alert: a series, values that must not fire it, and values that must.
 CASES = {
     "RackPoolNodeDown": ("up", "1x29 0", "1x28 0 0"),
@@ -33,6 +34,9 @@ CASES = {
     "RackPoolPullsFailing": ("rackpool_image_pull_failures_total", "0+19x30", "0+21x30"),
     "RackPoolContainerReadsFailing": ("rackpool_mount_read_failures_total", "1x30", "0x29 1"),
     "RackPoolNodeQuarantined": ("rackpool_pool_quarantined_nodes", "0x15 1x14", "0x14 1x15"),
+    "RackPoolDeviceFailed": ('rackpool_pool_devices{state="failed"}', "0x25 1x4", "0x24 1x5"),
+    "RackPoolNotRedundant": ("rackpool_pool_redundant", "1x25 0x4", "1x24 0x5"),
+    "RackPoolEtcdUnreachable": ("rackpool_pool_etcd_reachable", "1x29 0", "1x28 0 0"),
 }
 
 
@@ -60,7 +64,8 @@ def run_rule_tests(directory, tests):
     subprocess.run(["promtool", "test", "rules", path], check=True)
 
 
-def test_each_alert_fires_only_beyond_its_threshold(rack, tmp_path):
+def test_each_alert_fires_only_beyond_its_threshold(make_rack, tmp_path):
+    rack = make_rack(1, "32MiB", devices=3, pool_threads=1)
     assert set(re.findall(r"alert: (\w+)", RULE_FILE.read_text())) == {*CASES, "RackPoolHostSilent"}
     metrics = dict.fromkeys(wait_for_metrics(rack, "rackpool_pool_index_capacity"), 0)
     run_rule_tests(tmp_path, [{

@@ -72,8 +72,9 @@ def test_only_the_core_can_reach_pool_memory():
                  "core/pool/stored_pool.h", "core/pool/attached_nodes.h",
                  "core/node/scan_amender.h", "core/fabric/transport/tcp/byte_queue.h"}
     layers = read_layers()
-    # The pool process and the fencing of hosts are the other end of the fabric.
-    clients = set(layers[layers.index("core/c_api"):]) - {"services/hosts", "services/pool_process"}
+    # The pool process, the devices and the fencing of hosts are the other end of the fabric.
+    clients = set(layers[layers.index("core/c_api"):]) - {
+        "services/device", "services/hosts", "services/pool_process"}
     violations = [
         f"{path} includes {header}"
         for directory in [*(SOURCE / layer for layer in sorted(clients)), ROOT / "qualification"]

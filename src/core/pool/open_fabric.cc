@@ -5,8 +5,10 @@
 #include "core/base/errors.h"
 #include "core/base/rack_directory.h"
 #include "core/base/standard_descriptors.h"
+#include "core/base/text_list.h"
 #include "core/fabric/transport/file/file_fabric.h"
 #include "core/fabric/transport/native/native_fabric.h"
+#include "core/fabric/transport/tcp/device_fabric.h"
 #include "core/fabric/transport/tcp/tcp_fabric.h"
 #include "core/pool/pool_counters.h"
 #include "core/pool/pool_migration.h"
@@ -20,17 +22,13 @@ Result<std::shared_ptr<Fabric>> open_local_fabric(const std::filesystem::path& p
       .and_then(native::NativeFabric::open);
 }
 
-Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
-  // For the descriptors of the resolver, OpenSSL and the standard library.
-  RACKPOOL_TRY(reserve_standard_descriptors());
-  if (!location.address.empty()) {
-    return open_tcp_fabric(location.address, location.credentials_directory);
-  }
+Result<PoolLocation> resolve_pool_location(const PoolLocation& location) {
+  if (!location.address.empty()) return location;
   const std::filesystem::path directory = resolve_rack_directory(location.rack_directory);
   std::ifstream address_file(directory / "pool.address");
   if (!address_file && errno != ENOENT && errno != ENOTDIR)
     return make_system_error(concatenate("cannot open ", directory / "pool.address"));
-  if (!address_file) return open_local_fabric(directory / "pool");
+  if (!address_file) return PoolLocation{directory};
 
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   std::string address;
@@ -45,7 +43,17 @@ Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
   if (std::error_code ignored; credentials.empty() && exists(directory / "credentials", ignored)) {
     credentials = directory / "credentials";
   }
-  return open_tcp_fabric(address, credentials);
+  return PoolLocation{directory, address, credentials};
+}
+
+Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
+  // For the descriptors of the resolver, OpenSSL and the standard library.
+  RACKPOOL_TRY(reserve_standard_descriptors());
+  RACKPOOL_ASSIGN(resolved, resolve_pool_location(location));
+  if (resolved.address.empty()) return open_local_fabric(resolved.rack_directory / "pool");
+  if (const std::vector<std::string> addresses = split_list(resolved.address); addresses.size() > 1)
+    return tcp::open_device_fabric(addresses, resolved.credentials_directory);
+  return open_tcp_fabric(resolved.address, resolved.credentials_directory);
 }
 
 }  // namespace rackpool

@@ -11,7 +11,7 @@ pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core
 add_library(rackpool_control STATIC channel.cc client.cc settings.cc settings_file.cc)
 target_link_libraries(
   rackpool_control
-  PUBLIC rackpool_hosts rackpool_registry_names fmt::fmt-header-only nlohmann_json::nlohmann_json)
+  PUBLIC rackpool_device_status rackpool_hosts rackpool_registry_names fmt::fmt-header-only nlohmann_json::nlohmann_json)
 target_include_directories(rackpool_control SYSTEM PRIVATE ${TOMLPLUSPLUS_INCLUDE_DIRECTORY})
 
 add_executable(rackpool-node control_server.cc disk_reserve.cc image_handlers.cc image_services.cc

@@ -2,6 +2,7 @@
 // only the rack's owner can enter.
 #pragma once
 
+#include <csignal>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -10,7 +11,10 @@
 
 namespace rackpool::daemon {
 
-// The directory of one node process or of the pool process.
+// Makes a device read its cut file.
+inline constexpr int kCutSignal = SIGUSR1;
+
+// The directory of one node process, of one device, or of the pool process.
 struct ProcessLayout {
   std::filesystem::path directory;
 
@@ -47,6 +51,11 @@ struct ProcessLayout {
     return directory / "snapshots";
   }
 
+  // Of a device's etcd member.
+  [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory / "etcd"; }
+  // The directions in which an injected fault cuts a device off: "in", "out", "both" or "".
+  [[nodiscard]] std::filesystem::path get_cut_file() const { return directory / "cut"; }
+
   // Of a pool process that was given none.
   [[nodiscard]] std::filesystem::path get_credentials_directory() const {
     return directory / "credentials";
@@ -65,6 +74,8 @@ struct ProcessLayout {
             get_mount_directory(),
             get_containers_directory(),
             get_snapshots_directory(),
+            get_etcd_directory(),
+            get_cut_file(),
             get_credentials_directory(),
             get_lock_file()};
   }
@@ -93,6 +104,19 @@ struct RackLayout {
   [[nodiscard]] ProcessLayout get_supervisor() const { return {get_nodes_directory()}; }
   [[nodiscard]] ProcessLayout get_pool_process() const {
     return {get_nodes_directory() / "pool-process"};
+  }
+  [[nodiscard]] ProcessLayout get_device(std::uint32_t device_id) const {
+    return {get_nodes_directory() / ("device-" + std::to_string(device_id))};
+  }
+  // A symbolic link to a directory on a tmpfs.
+  [[nodiscard]] std::filesystem::path get_device_memory_link() const {
+    return directory / "device-memory";
+  }
+  [[nodiscard]] std::filesystem::path get_device_memory(std::uint32_t device_id) const {
+    return get_device_memory_link() / std::to_string(device_id);
+  }
+  [[nodiscard]] std::filesystem::path get_device_snapshot(std::uint32_t device_id) const {
+    return get_device(device_id).directory += ".snapshot";
   }
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "services/daemon/pool_status.h"
+#include "services/device/device_status.h"
 
 namespace rackpool::daemon {
 namespace {
@@ -61,6 +62,20 @@ void write_pool_status(const PoolStatus& status, MetricWriter& writer) {
   writer.add_gauge("pool_quarantined_nodes", "Fenced nodes whose hosts may still write.",
                    totals.quarantined_node_count);
   writer.add_counter("pool_epochs_total", "The pool's epoch.", status.epoch);
+}
+
+void write_device_status(const device::DeviceSetStatus& status, MetricWriter& writer) {
+  using device::DeviceStatus;
+  const auto serving_count = std::ranges::count_if(status.devices, &DeviceStatus::is_serving);
+  constexpr std::string_view kHelp = "Devices of the pool, by state.";
+  writer.add_gauge("pool_devices", kHelp, serving_count, {{"state", "serving"}});
+  writer.add_gauge("pool_devices", kHelp, status.devices.size() - serving_count,
+                   {{"state", "failed"}});
+  writer.add_gauge("pool_lost_shards", "Shards without any copy.", status.lost_shards.size());
+  if (status.devices.size() < device::kMinReplicatedDeviceCount) return;
+  writer.add_gauge("pool_redundant", "1 if every shard has two copies.", status.is_redundant);
+  writer.add_gauge("pool_etcd_reachable", "1 if some device reaches etcd.",
+                   std::ranges::any_of(status.devices, &DeviceStatus::reaches_etcd));
 }
 
 void write_index_usage(const IndexUsage& usage, std::uint64_t capacity, MetricWriter& writer) {
@@ -173,6 +188,8 @@ void write_core_metrics(Node& node, const PoolLocation& location, MetricWriter& 
   writer.add_gauge("node_degraded", "1 while this node serves images without the pool.",
                    is_degraded);
   writer.add_gauge("pool_reachable", "1 if this node could read the pool's status.", !!status);
+  if (const auto devices = device::query_devices(location, std::chrono::milliseconds(250)))
+    write_device_status(*devices, writer);
   if (!status) return;
   write_pool_status(*status, writer);
   if (const Result<IndexUsage> usage = inspector->estimate_index_usage()) {

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "core/base/errors.h"
+#include "core/base/text_list.h"
 #include "core/base/units.h"
 #include "core/node/access.h"
 
@@ -97,10 +98,47 @@ void add_transport_fields(std::vector<SettingField>& fields, Settings& settings)
                  {"pool.threads", &settings.pool_thread_count, "--pool-threads",
                   kUpScope | kPoolScope, "Number of threads of the pool process"},
                  {"pool.address", &settings.pool_address, "--pool-address",
-                  kNodeScope | kInspectScope, "HOST:PORT of the pool process"},
+                  kPoolScope | kNodeScope | kInspectScope,
+                  "HOST:PORT of the pool process, or of all devices, separated by commas"},
                  {"pool.credentials", &settings.credentials_directory, "--credentials",
                   kUpScope | kPoolScope | kNodeScope | kInspectScope,
                   "Directory made by 'rackpool credentials'; required beyond loopback"}});
+}
+
+void add_device_fields(std::vector<SettingField>& fields, Settings& settings) {
+  constexpr unsigned kScopes = kUpScope | kPoolScope;
+  fields.insert(
+      fields.end(),
+      {{"pool.devices", &settings.device_count, "--devices", kScopes,
+        "Number of devices; from 3 on, the pool survives any one (default: 1)"},
+       {"pool.device_id", &settings.device_id, "--device", kPoolScope,
+        "This device's index in --pool-address"},
+       {"pool.etcd", &settings.etcd_endpoints, "--etcd", kScopes,
+        "URLs of your own etcd, separated by commas (default: private members)"},
+       {"pool.etcd_credentials", &settings.etcd_credentials_directory, "--etcd-credentials",
+        kScopes, "Directory with ca.pem and client.pem for --etcd"}});
+}
+
+Status check_device_fields(const Settings& settings) {
+  std::set<std::string> addresses;
+  for (const std::string& address : split_list(settings.pool_address)) {
+    RACKPOOL_TRY(check_address("pool.address", address, "-"));
+    if (addresses.insert(address).second) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("pool.address: '{}' is listed twice", address));
+  }
+  if (const std::size_t count = std::max<std::size_t>(settings.device_count, addresses.size());
+      settings.device_count == 0 || count > kMaxDeviceCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("pool.devices: a pool has 1 to {} devices, not {}",
+                                  kMaxDeviceCount, settings.device_count == 0 ? 0 : count));
+  }
+  for (const std::string& url : split_list(settings.etcd_endpoints)) {
+    if (url.starts_with("https://") || url.starts_with("http://")) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("pool.etcd: '{}' is not a URL such as https://HOST:2379", url));
+  }
+  return {};
 }
 
 void add_failover_fields(std::vector<SettingField>& fields, Settings& settings) {
@@ -178,6 +216,7 @@ std::vector<SettingField> list_setting_fields(Settings& settings) {
   std::vector<SettingField> fields;
   add_pool_fields(fields, settings);
   add_transport_fields(fields, settings);
+  add_device_fields(fields, settings);
   add_failover_fields(fields, settings);
   add_node_fields(fields, settings);
   add_gateway_fields(fields, settings.gateway);
@@ -251,7 +290,7 @@ std::string SettingField::format_value() const {
 
 Status validate_settings(const Settings& settings) {
   RACKPOOL_TRY(check_address("pool.listen", settings.listen_address, ""));
-  RACKPOOL_TRY(check_address("pool.address", settings.pool_address, ""));
+  RACKPOOL_TRY(check_device_fields(settings));
   RACKPOOL_TRY(check_address("metrics.listen", settings.metrics_address, kMetricsDisabled));
   RACKPOOL_TRY(validate_gateway_options(settings.gateway));
   RACKPOOL_TRY(settings.fence_agent.validate_settings());

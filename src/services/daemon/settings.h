@@ -21,6 +21,8 @@ enum class LogLevel { debug, info, warning, error };
 
 inline constexpr std::string_view kDefaultPoolAddress = "127.0.0.1:7470";
 inline constexpr std::string_view kMetricsDisabled = "off";
+// Each device has a thread and a connection for every other one.
+inline constexpr std::uint32_t kMaxDeviceCount = 64;
 
 // list_setting_fields describes each member.
 struct Settings {
@@ -31,6 +33,10 @@ struct Settings {
   std::uint32_t pool_thread_count = 0;
   std::string pool_address;
   std::filesystem::path credentials_directory;
+  std::uint32_t device_count = 1;
+  std::uint32_t device_id = 0;
+  std::string etcd_endpoints;
+  std::filesystem::path etcd_credentials_directory;
   bool is_standby = false;
   hosts::FenceAgent fence_agent;
 

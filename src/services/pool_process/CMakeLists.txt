@@ -6,7 +6,11 @@ add_library(rackpool_pool_process STATIC client_connection.cc client_session.cc
                                          pool_server.cc pool_service.cc)
 target_link_libraries(rackpool_pool_process PUBLIC rackpool_core PRIVATE OpenSSL::SSL)
 
-add_executable(rackpool_pool main.cc executor_supervisor.cc native_service.cc)
+add_executable(rackpool_pool main.cc executor_supervisor.cc native_service.cc process_setup.cc)
 set_target_properties(rackpool_pool PROPERTIES OUTPUT_NAME rackpool-pool)
 target_compile_options(rackpool_pool PRIVATE -O1)
 target_link_libraries(rackpool_pool PRIVATE rackpool_control rackpool_pool_process CLI11::CLI11)
+
+add_executable(rackpool-device device_main.cc device_process.cc device_server.cc process_setup.cc)
+target_link_libraries(rackpool-device PRIVATE rackpool_control rackpool_device rackpool_pool_process
+                                              OpenSSL::SSL)

@@ -3,11 +3,9 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <fstream>
 #include <iostream>
 
 #include "core/base/code_pages.h"
@@ -25,20 +23,10 @@
 #include "services/pool_process/executor_supervisor.h"
 #include "services/pool_process/native_service.h"
 #include "services/pool_process/pool_server.h"
+#include "services/pool_process/process_setup.h"
 
 namespace rackpool::tcp {
 namespace {
-
-// A rack of 1,000 nodes holds several thousand connections. Every lease depends on this process,
-// so it also asks for a higher priority, which needs CAP_SYS_NICE.
-void raise_limits() {
-  raise_descriptor_limit();
-  constexpr int kNiceValue = -15;
-  setpriority(PRIO_PROCESS, 0, kNiceValue);
-  // With autogroups, a nice value counts only inside its session, and a detached process has its
-  // own.
-  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << kNiceValue;
-}
 
 // Returns the exit code.
 int report_result(const Result<int>& exit_code) {
@@ -84,19 +72,7 @@ Result<int> serve_connections(const PoolServerOptions& options, const sigset_t& 
 // Returns the exit code.
 Result<int> serve_until_signal(const PoolServerOptions& options) {
   RACKPOOL_TRY(reserve_standard_descriptors());
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  // systemd sends it to a login session at shutdown. Once blocked, it would also arrive under
-  // nohup.
-  if (struct sigaction action = {};
-      sigaction(SIGHUP, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
-    sigaddset(&signals, SIGHUP);
-  }
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  raise_limits();
-  populate_code_pages();
+  const sigset_t signals = prepare_server_process();
   RACKPOOL_TRY(migrate_pool(options.pool_file));
   RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
   const std::optional<SnapshotWriter> snapshot_writer = SnapshotWriter::open(options.pool_file);

@@ -1,12 +1,12 @@
 // rackpool fault.
 
 #include <csignal>
-#include <fstream>
 
 #include "core/base/runtime.h"
 #include "core/node/access.h"
 #include "services/daemon/client.h"
 #include "tools/cli/settings_options.h"
+#include "tools/rack/device_launcher.h"
 #include "tools/rack/launcher.h"
 #include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
@@ -29,16 +29,23 @@ class FaultCommand : public Command {
   void add_options(CLI::App& parser) override {
     parser.add_option("KIND", kind_, "See below")
         ->required()
-        ->check(CLI::IsMember(
-            {"kill", "restart", "pause", "resume", "stall", "cut", "heal", "delay", "scribble"}))
+        ->check(CLI::IsMember({"kill", "restart", "pause", "resume", "stall", "cut", "heal",
+                               "delay", "scribble", "erase"}))
         ->option_text("REQUIRED");
     delay_option_ = add_duration_option(parser, "--by", delay_, "delay: added to each round trip");
     add_number_option(parser, "--seed", seed_, "scribble: the random seed");
     add_number_option(parser, "--count", store_count_,
                       "scribble: the number of stores (default: 64)");
     CLI::Option* all = parser.add_flag("--all", targets_all_nodes_, "Apply it to every node");
-    parser.add_flag("--pool", targets_pool_, "Kill, restart, pause or resume the pool process")
-        ->excludes(all);
+    CLI::Option* pool =
+        parser.add_flag("--pool", targets_pool_, "Apply it to the pool process, or to all devices")
+            ->excludes(all);
+    device_option_ = add_number_option(parser, "--device", device_id_, "Apply it to one device")
+                         ->excludes(all, pool);
+    direction_option_ =
+        parser
+            .add_option("--direction", direction_, "cut of a device: what is lost (default: both)")
+            ->check(CLI::IsMember({"in", "out", "both"}));
     settings_.add_options(parser, daemon::kInspectScope);
     parser.footer(
         "Kinds:\n"
@@ -48,13 +55,20 @@ class FaultCommand : public Command {
         "  cut              The node's link is detached, and refuses to attach\n"
         "  delay            Each round trip of the node takes longer\n"
         "  heal             End a stall, a cut and a delay\n"
-        "  scribble         The node issues wild stores inside and outside its fault box");
+        "  scribble         The node issues wild stores inside and outside its fault box\n"
+        "  erase            Kill the device, and discard its memory\n"
+        "The pool process accepts the first four. A device also accepts cut, heal and erase.");
   }
 
   Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_TRY(check_arguments(options));
     const daemon::RackLayout rack{options.rack_directory};
-    if (const std::optional<LinkFault> fault = find_link_fault(kind_)) {
+    if (device_option_->count() != 0) {
+      RACKPOOL_TRY(rack::check_device_exists(rack, device_id_));
+      RACKPOOL_TRY(rack::inject_device_fault(rack, kind_, {&device_id_, 1}, direction_));
+    } else if (targets_pool_ && !rack::list_local_devices(rack).empty()) {
+      RACKPOOL_TRY(rack::inject_device_fault(rack, kind_, rack::list_local_devices(rack)));
+    } else if (const std::optional<LinkFault> fault = find_link_fault(kind_)) {
       RACKPOOL_TRY(inject_link_fault(options, *fault));
     } else if (targets_pool_) {
       RACKPOOL_TRY(inject_pool_fault(rack));
@@ -74,6 +88,19 @@ class FaultCommand : public Command {
       return make_error(ErrorCode::invalid_argument,
                         "the fault 'delay' requires --by DURATION, and no other fault accepts it");
     }
+    const bool targets_device = device_option_->count() != 0;
+    if (targets_device && (kind_ == "scribble" || kind_ == "stall" || kind_ == "delay")) {
+      return make_error(ErrorCode::invalid_argument,
+                        concatenate("the fault '", kind_, "' does not accept --device"));
+    }
+    if (kind_ == "erase" && !targets_device)
+      return make_error(ErrorCode::invalid_argument, "the fault 'erase' requires --device ID");
+    if (direction_option_->count() != 0 && (kind_ != "cut" || !targets_device)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "only the fault 'cut' with --device accepts --direction");
+    }
+    if (targets_device && options.has_explicit_node)
+      return make_error(ErrorCode::invalid_argument, "--node excludes --device");
     if (targets_pool_ && (kind_ == "scribble" || find_link_fault(kind_))) {
       return make_error(ErrorCode::invalid_argument,
                         concatenate("the fault '", kind_, "' does not accept --pool"));
@@ -114,13 +141,9 @@ class FaultCommand : public Command {
     }
     if (kind_ == "restart") return rack::restart_pool_process(rack);
     RACKPOOL_TRY(signal_processes({rack.get_pool_process()}));
-    const std::optional<pid_t> pid = rack::find_process_id(rack.get_pool_process());
-    if (!pid) return {};
     // A native pool's executor is a child.
-    std::ifstream children(concatenate("/proc/", *pid, "/task/", *pid, "/children"));
-    for (pid_t child_id = 0; children >> child_id;)
-      ::kill(child_id, kind_ == "pause" ? SIGSTOP : SIGCONT);
-    return {};
+    return rack::signal_process_trees(std::array{rack.get_pool_process()},
+                                      kind_ == "pause" ? SIGSTOP : SIGCONT);
   }
 
   Status inject_node_fault(const daemon::RackLayout& rack,
@@ -140,10 +163,7 @@ class FaultCommand : public Command {
 
   Status signal_processes(const std::vector<daemon::ProcessLayout>& layouts) const {
     if (kind_ == "kill") return rack::kill_processes(layouts);
-    if (std::ranges::none_of(layouts, [](auto& one) { return !!rack::find_process_id(one); })) {
-      return make_error(ErrorCode::unavailable,
-                        concatenate("cannot ", kind_, " a process that is not running"));
-    }
+    RACKPOOL_TRY(rack::check_any_is_running(layouts, kind_));
     return kind_ == "pause" ? rack::pause_processes(layouts) : rack::resume_processes(layouts);
   }
 
@@ -154,11 +174,15 @@ class FaultCommand : public Command {
   std::uint32_t store_count_ = 64;
   bool targets_all_nodes_ = false;
   bool targets_pool_ = false;
+  std::uint32_t device_id_ = 0;
+  CLI::Option* device_option_ = nullptr;
+  std::string direction_ = "both";
+  CLI::Option* direction_option_ = nullptr;
   SettingsOptions settings_;
 };
 
-const CommandRegistration<FaultCommand> registration("fault", CommandGroup::testing,
-                                                     "Inject a fault into a node, or end one");
+const CommandRegistration<FaultCommand> registration(
+    "fault", CommandGroup::testing, "Inject a fault into a node or a device, or end one");
 
 }  // namespace
 }  // namespace rackpool::cli

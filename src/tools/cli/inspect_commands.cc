@@ -22,14 +22,19 @@ class StatusCommand : public Command {
   }
 
   Result<int> run_command(const GlobalOptions& options) override {
-    RACKPOOL_ASSIGN(inspector, settings_.open_inspector(options));
     const daemon::RackLayout rack{options.rack_directory};
-    RACKPOOL_ASSIGN(status, inspector.get_verified_status());
-    if (prints_json_) {
-      std::cout << format_status_json(rack, status);
+    const Result<PoolStatus> status =
+        settings_.open_inspector(options).and_then(&Inspector::get_verified_status);
+    // The devices explain why a pool is unavailable.
+    const std::optional<device::DeviceSetStatus> devices = settings_.query_devices(options);
+    if (prints_json_ && (status || devices)) {
+      std::cout << format_status_json(rack, status ? &*status : nullptr, devices);
     } else {
-      std::cout << format_pool_summary(status) << '\n' << format_node_table(rack, status.nodes);
+      if (status) std::cout << format_pool_summary(*status) << '\n';
+      if (devices) std::cout << format_device_table(rack, *devices) << '\n';
+      if (status) std::cout << format_node_table(rack, status->nodes);
     }
+    if (!status) return tl::unexpected(status.error());
     if (const Status storage = check_pool_storage(rack.directory / "pool"); !storage)
       std::cerr << "rackpool: warning: " << storage.error().message << '\n';
     return 0;

@@ -4,6 +4,7 @@
 
 #include "core/base/checked_optional.h"
 #include "core/node/access.h"
+#include "tools/rack/device_memory.h"
 #include "tools/rack/kept_pool.h"
 #include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
@@ -18,11 +19,17 @@ Result<Handle> open_pool(const SettingsOptions& settings_options, const GlobalOp
                          Result<Handle> (*open_file)(const std::filesystem::path&)) {
   RACKPOOL_ASSIGN(settings, settings_options.load_settings());
   const daemon::RackLayout rack{options.rack_directory};
+  const bool is_stopped = settings.pool_address.empty() && rack::is_stopped_rack(rack) &&
+                          rack::read_pool_address(rack) == "";
+  if (is_stopped && rack::has_device_memory(rack)) {
+    return make_error(ErrorCode::unavailable,
+                      concatenate("the rack in ", rack.directory.native(),
+                                  " is down, and only running devices can serve its pool; start "
+                                  "them with 'rackpool up' or 'rackpool pool'"));
+  }
   Result<Handle> handle =
-      settings.pool_address.empty() && rack::is_stopped_rack(rack) &&
-              rack::read_pool_address(rack) == ""
-          ? open_file(rack.directory / "pool")
-          : open({rack.directory, settings.pool_address, settings.credentials_directory});
+      is_stopped ? open_file(rack.directory / "pool")
+                 : open({rack.directory, settings.pool_address, settings.credentials_directory});
   if (!has_error(handle, ErrorCode::not_found)) return handle;
   return make_error(ErrorCode::unavailable,
                     concatenate("no rack is up in ", options.rack_directory.native(), " (",
@@ -79,6 +86,14 @@ Result<daemon::Settings> SettingsOptions::load_settings() const {
 
 Result<Inspector> SettingsOptions::open_inspector(const GlobalOptions& options) const {
   return open_pool<Inspector>(*this, options, Inspector::open, detail::Access::inspect_pool_file);
+}
+
+std::optional<device::DeviceSetStatus> SettingsOptions::query_devices(
+    const GlobalOptions& options) const {
+  const Result<daemon::Settings> settings = load_settings();
+  if (!settings) return std::nullopt;
+  return device::query_devices(
+      {options.rack_directory, settings->pool_address, settings->credentials_directory});
 }
 
 Result<InterruptibleNode> SettingsOptions::join_rack(const GlobalOptions& options) const {

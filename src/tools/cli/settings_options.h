@@ -3,6 +3,7 @@
 #include "rackpool/node.h"
 #include "rackpool/pool.h"
 #include "services/daemon/settings.h"
+#include "services/device/device_status.h"
 #include "tools/cli/command.h"
 #include "tools/cli/interruptible_node.h"
 
@@ -17,6 +18,9 @@ class SettingsOptions {
   [[nodiscard]] const std::string& get_settings_file() const { return settings_file_; }
   // Connects to the pool that --pool-address names, or else to the rack's pool.
   [[nodiscard]] Result<Inspector> open_inspector(const GlobalOptions& options) const;
+  // Returns nullopt unless that pool has several devices.
+  [[nodiscard]] std::optional<device::DeviceSetStatus> query_devices(
+      const GlobalOptions& options) const;
   // Joins that pool as an application, for a command that only reads.
   [[nodiscard]] Result<InterruptibleNode> join_rack(const GlobalOptions& options) const;
   // Joins that pool, calls `write_values` and leaves. If that stops the pool, it fails unless the

@@ -82,6 +82,33 @@ Json make_pool_json(const daemon::RackLayout& rack, const PoolStatus& status) {
           {"cache_mode", options.cache_mode == CacheMode::fast ? "fast" : "adversarial"}};
 }
 
+Json make_devices_json(const daemon::RackLayout& rack,
+                       const std::optional<device::DeviceSetStatus>& devices) {
+  if (!devices) {
+    return Json::array(
+        {{{"id", 0}, {"state", "serving"}, {"pid", get_process_id_json(rack.get_pool_process())}}});
+  }
+  Json list = Json::array();
+  for (std::uint32_t id = 0; id < devices->devices.size(); ++id) {
+    const device::DeviceStatus& device = devices->devices[id];
+    list.push_back({{"id", id},
+                    {"state", device.get_state_name()},
+                    {"pid", get_process_id_json(rack.get_device(id))},
+                    {"address", device.address},
+                    {"replica_count", device.replica_count},
+                    {"has_etcd_member", device.has_etcd_member},
+                    {"reaches_etcd", device.reaches_etcd}});
+  }
+  return list;
+}
+
+std::string describe_copies(const device::DeviceSetStatus& devices) {
+  if (!devices.lost_shards.empty())
+    return fmt::format("Shards without any copy: {}", fmt::join(devices.lost_shards, ", "));
+  if (devices.is_redundant) return "Every shard has two copies";
+  return devices.is_available ? "Some shards have only one copy" : "Some shards wait for a device";
+}
+
 TableRow make_node_row(const daemon::RackLayout& rack, const NodeStatus& node) {
   const std::optional<pid_t> pid = rack::find_process_id(rack.get_node(node.id));
   TableRow row{fmt::to_string(fmt::underlying(node.id)),
@@ -164,10 +191,33 @@ std::string format_node_table(const daemon::RackLayout& rack, std::span<const No
   return format_table(rows);
 }
 
-std::string format_status_json(const daemon::RackLayout& rack, const PoolStatus& status) {
-  Json nodes = Json::array();
-  for (const NodeStatus& node : status.nodes) nodes.push_back(make_node_json(rack, node));
-  const Json document{{"pool", make_pool_json(rack, status)}, {"nodes", std::move(nodes)}};
+std::string format_device_table(const daemon::RackLayout& rack,
+                                const device::DeviceSetStatus& devices) {
+  std::vector<TableRow> rows{{"DEVICE", "STATE", "PID", "ADDRESS", "REPLICAS", "ETCD"}};
+  for (std::uint32_t id = 0; id < devices.devices.size(); ++id) {
+    const device::DeviceStatus& device = devices.devices[id];
+    const std::optional<pid_t> pid = rack::find_process_id(rack.get_device(id));
+    TableRow& row = rows.emplace_back(TableRow{fmt::to_string(id), device.get_state_name(),
+                                               pid ? fmt::to_string(*pid) : "-", device.address});
+    if (!device.has_responded) continue;
+    const char* const etcd_role = device.has_etcd_member ? "member" : "client";
+    row.insert(row.end(), {fmt::to_string(device.replica_count),
+                           device.reaches_etcd ? etcd_role : "unreachable"});
+  }
+  return fmt::format("{}\n{}", describe_copies(devices), format_table(rows));
+}
+
+std::string format_status_json(const daemon::RackLayout& rack, const PoolStatus* status,
+                               const std::optional<device::DeviceSetStatus>& devices) {
+  Json document{{"pool", status != nullptr ? make_pool_json(rack, *status) : Json::object()},
+                {"devices", make_devices_json(rack, devices)},
+                {"nodes", Json::array()}};
+  document["pool"]["is_redundant"] = devices && devices->is_redundant;
+  document["pool"]["lost_shards"] = devices ? Json(devices->lost_shards) : Json::array();
+  if (status != nullptr) {
+    for (const NodeStatus& node : status->nodes)
+      document["nodes"].push_back(make_node_json(rack, node));
+  }
   return document.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 

@@ -5,6 +5,7 @@
 
 #include "rackpool/pool.h"
 #include "services/daemon/layout.h"
+#include "services/device/device_status.h"
 
 namespace rackpool::cli {
 
@@ -13,7 +14,12 @@ namespace rackpool::cli {
 // One row for each of `nodes`, under a header.
 [[nodiscard]] std::string format_node_table(const daemon::RackLayout& rack,
                                             std::span<const NodeStatus> nodes);
+// A line about the pool's copies, and one row for each device under a header.
+[[nodiscard]] std::string format_device_table(const daemon::RackLayout& rack,
+                                              const device::DeviceSetStatus& devices);
+// `status` is null if a pool of several devices is unavailable.
 [[nodiscard]] std::string format_status_json(const daemon::RackLayout& rack,
-                                             const PoolStatus& status);
+                                             const PoolStatus* status,
+                                             const std::optional<device::DeviceSetStatus>& devices);
 
 }  // namespace rackpool::cli

@@ -1,6 +1,5 @@
 #include "tools/rack/launcher.h"
 
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -10,18 +9,17 @@
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/parallel.h"
-#include "core/base/units.h"
-#include "core/fabric/transport/tcp/credentials.h"
-#include "core/fabric/transport/tcp/endpoint.h"
-#include "core/node/access.h"
 #include "core/pool/attached_nodes.h"
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"
 #include "services/support/files.h"
+#include "tools/rack/device_launcher.h"
 #include "tools/rack/existing_pool.h"
+#include "tools/rack/listen_address.h"
 #include "tools/rack/pool_selection.h"
 #include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
+#include "tools/rack/readiness.h"
 #include "tools/rack/systemd_unit.h"
 #include "tools/rack/teardown.h"
 
@@ -29,53 +27,13 @@ namespace rackpool::rack {
 namespace {
 
 namespace fs = std::filesystem;
-using Clock = std::chrono::steady_clock;
 using daemon::describe_node;
 using daemon::ProcessLayout;
 using daemon::RackLayout;
 using daemon::Settings;
 
-// For each process, counted from the moment that the one before it became ready.
-constexpr Duration kStartTimeout = std::chrono::seconds(20);
-constexpr Duration kPollInterval = std::chrono::milliseconds(2);
-constexpr Duration kUnitPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kRestartInterval = std::chrono::seconds(1);
 constexpr std::string_view kListeningPrefix = "listening on ";
-
-std::string read_last_log_line(const ProcessLayout& layout) {
-  std::ifstream log(layout.get_log_file());
-  std::string last_line = "its log is empty";
-  for (std::string line; std::getline(log, line);) last_line = line;
-  return last_line;
-}
-
-// The executor of a stopped pool first reads its whole index, at 80 MB/s or more.
-Duration get_start_timeout(const RackLayout& rack) {
-  constexpr Duration kTimePerIndexEntry = std::chrono::nanoseconds(200);
-  const Result<PoolOptions> options = load_pool_options(rack.directory / "pool");
-  return kStartTimeout + std::chrono::floor<std::chrono::seconds>(
-                             kTimePerIndexEntry * (options ? options->index_capacity : 0));
-}
-
-Status wait_until_ready(const RackLayout& rack, const Process& process, const ProcessLayout& layout,
-                        std::string_view name, const std::function<bool()>& is_ready) {
-  const TimePoint start_time = Clock::now();
-  while (!is_ready()) {
-    if (const Duration elapsed = Clock::now() - start_time;
-        elapsed >= kStartTimeout && elapsed >= get_start_timeout(rack)) {
-      return make_error(
-          ErrorCode::unavailable,
-          concatenate(name, " is not ready after ", format_duration(get_start_timeout(rack)), ": ",
-                      read_last_log_line(layout)));
-    }
-    // The interval grows, so that polling does not take a slow core from the process.
-    if (process.wait_for_exit(Clock::now() + kPollInterval + (Clock::now() - start_time) / 16)) {
-      return make_error(ErrorCode::io_error,
-                        concatenate(name, " failed to start: ", read_last_log_line(layout)));
-    }
-  }
-  return {};
-}
 
 std::vector<std::string> make_node_arguments(const RackLayout& rack, NodeId node_id) {
   return {get_sibling_program("rackpool-node"), rack.directory,
@@ -124,36 +82,12 @@ std::vector<std::string> make_pool_arguments(const RackLayout& rack, const Setti
   return arguments;
 }
 
-// The pool process would refuse the same settings, but only after the pool has been created.
-Status check_listen_settings(const Settings& settings) {
-  if (settings.is_native()) return {};
-  RACKPOOL_ASSIGN(endpoints, tcp::resolve_address(settings.listen_address));
-  const auto is_loopback = [](const tcp::Endpoint& endpoint) {
-    return endpoint.address().is_loopback();
-  };
-  // Such a rack gets credentials of its own.
-  if (settings.credentials_directory.empty() && std::ranges::all_of(endpoints, is_loopback))
-    return {};
-  RACKPOOL_TRY(tcp::create_tls_context(settings.credentials_directory, tcp::TlsRole::pool_process));
-  return {};
-}
-
 // A process in the foreground fails only after its address has been published.
 Status check_can_serve(const RackLayout& rack, const Settings& settings) {
   if (settings.is_native()) return {};
   const fs::path file = settings.pool_file.empty() ? rack.directory / "pool" : settings.pool_file;
   RACKPOOL_TRY(check_pool_is_unused(file));
-  RACKPOOL_ASSIGN(endpoints, tcp::resolve_address(settings.listen_address));
-  const tcp::Endpoint& endpoint = endpoints.front();
-  const FileDescriptor socket(
-      ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int is_enabled = 1;
-  if (socket &&
-      ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled) == 0 &&
-      ::bind(socket.get(), endpoint.data(), endpoint.size()) == 0) {
-    return {};
-  }
-  return make_system_error(concatenate("cannot listen on ", endpoint));
+  return check_can_listen(settings.listen_address);
 }
 
 // Uses TLS on loopback too. A container in the host's network has uid 0 and CAP_NET_RAW, so it
@@ -163,12 +97,7 @@ Status create_pool_process_files(RackChange& change, Settings& settings) {
   const bool has_own_credentials = !settings.is_native() && settings.credentials_directory.empty();
   if (has_own_credentials) settings.credentials_directory = layout.get_credentials_directory();
   RACKPOOL_TRY(change.create_process_files(layout, settings));
-  if (!has_own_credentials) return {};
-  if (tcp::create_tls_context(settings.credentials_directory, tcp::TlsRole::node)) return {};
-  // A crash may have left some of the files.
-  std::error_code error;
-  fs::remove_all(settings.credentials_directory, error);
-  return create_credentials(settings.credentials_directory);
+  return has_own_credentials ? provide_credentials(settings.credentials_directory) : Status{};
 }
 
 Status record_pool_process(const RackLayout& rack, const Settings& settings) {
@@ -220,6 +149,25 @@ void heal_all_links(const RackLayout& rack, const PoolOptions& options) {
   }
 }
 
+// Returns the options of the pool, which determine the node count.
+Result<PoolOptions> start_single_device(RackChange& change, Settings& settings) {
+  const RackLayout& rack = change.get_rack();
+  const bool needs_pool_process = settings.transport != daemon::Transport::file;
+  if (needs_pool_process) {
+    if (settings.listen_address.empty()) settings.listen_address = "127.0.0.1:0";
+    RACKPOOL_TRY(check_listen_settings(settings));
+  }
+  // An existing pool is refused here if it is damaged.
+  RACKPOOL_ASSIGN(options, provide_pool(change, settings));
+  RACKPOOL_TRY(check_pool_matches(rack, settings, options));
+  RACKPOOL_TRY(publish_pool(rack, settings));
+  if (needs_pool_process) {
+    RACKPOOL_TRY(create_pool_process_files(change, settings));
+    RACKPOOL_TRY(spawn_pool_process(rack, settings));
+  }
+  return options;
+}
+
 Status start_all_processes(RackChange& change, Settings settings) {
   const RackLayout& rack = change.get_rack();
   if (change.had_processes()) {
@@ -233,19 +181,9 @@ Status start_all_processes(RackChange& change, Settings settings) {
     return make_error(ErrorCode::conflict,
                       concatenate((rack.directory / "pool").native(), " already exists"));
   }
-  const bool needs_pool_process = settings.transport != daemon::Transport::file;
-  if (needs_pool_process) {
-    if (settings.listen_address.empty()) settings.listen_address = "127.0.0.1:0";
-    RACKPOOL_TRY(check_listen_settings(settings));
-  }
-  // An existing pool determines the node count, and is refused here if it is damaged.
-  RACKPOOL_ASSIGN(options, provide_pool(change, settings));
-  RACKPOOL_TRY(check_pool_matches(rack, settings, options));
-  RACKPOOL_TRY(publish_pool(rack, settings));
-  if (needs_pool_process) {
-    RACKPOOL_TRY(create_pool_process_files(change, settings));
-    RACKPOOL_TRY(spawn_pool_process(rack, settings));
-  }
+  RACKPOOL_TRY(resolve_device_settings(rack, settings, /*reads_address_list=*/false));
+  RACKPOOL_ASSIGN(options, settings.device_count == 1 ? start_single_device(change, settings)
+                                                      : launch_all_devices(change, settings));
   if (!change.has_created_pool()) heal_all_links(rack, options);
   // The settings file may be that of a rack on several machines.
   settings.pool_address.clear();
@@ -308,24 +246,6 @@ Status change_rack(const RackLayout& rack, const std::function<Status(RackChange
   return status;
 }
 
-// The unit's command takes the rack's lock, so the caller must not hold that.
-Status restart_in_unit(const ProcessLayout& layout, std::string_view name,
-                       const std::function<bool()>& is_ready) {
-  RACKPOOL_TRY(kill_processes({&layout, 1}));
-  // The unit may have been stopped. Otherwise, systemd restarts the process anyway.
-  RACKPOOL_TRY(enqueue_unit_job(layout, "start"));
-  const TimePoint deadline = Clock::now() + kStartTimeout;
-  while (!find_process_id(layout) || !is_ready()) {
-    if (Clock::now() >= deadline) {
-      return make_error(ErrorCode::unavailable,
-                        concatenate(name, " is not ready after ", format_duration(kStartTimeout),
-                                    "; see the log of its systemd unit"));
-    }
-    std::this_thread::sleep_for(kUnitPollInterval);
-  }
-  return {};
-}
-
 Status restart_if_dead(const RackLayout& rack, const ProcessLayout& layout,
                        const std::vector<std::string>& arguments) {
   if (!has_process_died(layout)) return {};
@@ -347,6 +267,8 @@ void restart_dead_processes(const RackLayout& rack) {
         })
         .or_else(log_error);
   }
+  for (const std::uint32_t id : list_local_devices(rack))
+    restart_if_dead(rack, rack.get_device(id), make_device_arguments(rack, id)).or_else(log_error);
   for (const NodeId node_id : list_local_nodes(rack)) {
     restart_if_dead(rack, rack.get_node(node_id), make_node_arguments(rack, node_id))
         .or_else(log_error);
@@ -406,6 +328,8 @@ Status restart_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
 }
 
 Status restart_pool_process(const RackLayout& rack) {
+  if (const auto device_ids = list_local_devices(rack); !device_ids.empty())
+    return restart_devices(rack, device_ids);
   const ProcessLayout layout = rack.get_pool_process();
   if (has_unit(layout)) {
     return restart_in_unit(layout, "the pool process", [&] {
@@ -420,6 +344,22 @@ Status restart_pool_process(const RackLayout& rack) {
 }
 
 Status start_pool_process(const RackLayout& rack, Settings settings, StartMode mode) {
+  RACKPOOL_TRY(resolve_device_settings(rack, settings, /*reads_address_list=*/true));
+  if (settings.device_count > 1) {
+    return change_rack(rack, [&](RackChange& change) -> Status {
+      if (settings.pool_address.find(',') != std::string::npos)
+        return launch_device(change, settings, mode);
+      if (mode == StartMode::detached && !settings.explicit_keys.contains("pool.device_id"))
+        return launch_all_devices(change, settings).map([](const PoolOptions&) {});
+      return make_error(ErrorCode::invalid_argument,
+                        "one of several devices needs --device and the addresses of all devices in "
+                        "--pool-address; --devices with --detach starts all on this machine");
+    });
+  }
+  if (settings.device_id != 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--device needs the addresses of all devices in --pool-address");
+  }
   if (settings.listen_address.empty()) settings.listen_address = daemon::kDefaultPoolAddress;
   RACKPOOL_ASSIGN(address, daemon::parse_address(settings.listen_address));
   if (address.port == 0 && mode == StartMode::foreground) {
@@ -432,6 +372,12 @@ Status start_pool_process(const RackLayout& rack, Settings settings, StartMode m
 
 Status start_node(const RackLayout& rack, const Settings& settings, StartMode mode,
                   const fs::path& id_file) {
+  if (!settings.fsdax_device.empty() &&
+      read_pool_address(rack).value_or("").append(settings.pool_address).find(',') !=
+          std::string::npos) {
+    return make_error(ErrorCode::invalid_argument,
+                      "zero-copy containers (--fsdax-device) need a native pool of one device");
+  }
   // Outside the lock, because a silent pool process delays it by seconds.
   Result<std::optional<PoolStatus>> remote_status;
   if (!settings.pool_address.empty()) remote_status = check_node_settings(rack, settings);

@@ -16,13 +16,14 @@ namespace rackpool::rack {
 // those are ready. A process of a systemd unit is started by that unit.
 [[nodiscard]] Status restart_nodes(const daemon::RackLayout& rack,
                                    std::span<const NodeId> node_ids);
+// Of several devices, it restarts all on this machine.
 [[nodiscard]] Status restart_pool_process(const daemon::RackLayout& rack);
 
 // Starts a background process, `rackpool` with the command kSuperviseCommand, which `down` ends.
 [[nodiscard]] Status start_supervisor(const daemon::RackLayout& rack);
 inline constexpr const char* kSuperviseCommand = "supervise";
-// Restarts each node and pool process that has died, every second. Returns once the supervisor's
-// lock file has been deleted.
+// Restarts each node, device and pool process that has died, every second. Returns once the
+// supervisor's lock file has been deleted.
 [[nodiscard]] Status run_supervisor(const daemon::RackLayout& rack);
 
 enum class StartMode {
@@ -32,7 +33,8 @@ enum class StartMode {
   detached,
 };
 
-// Starts only the pool process, on the rack's pool if it has one and otherwise on a new one.
+// Starts only the pool process, on the rack's pool if it has one and otherwise on a new one. Of
+// several devices, it starts `settings.device_id`, or all if `settings` has no list of addresses.
 [[nodiscard]] Status start_pool_process(const daemon::RackLayout& rack, daemon::Settings settings,
                                         StartMode mode);
 // Starts only the node `settings.node_id`, which joins the pool at `settings.pool_address` or, if

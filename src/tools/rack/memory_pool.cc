@@ -37,10 +37,6 @@ fs::path read_pool_link(const fs::path& rack_directory) {
   return fs::read_symlink(rack_directory / "pool", error);
 }
 
-fs::path make_shared_memory_path() {
-  return concatenate(kSharedMemoryPrefix, std::hex, get_system_runtime().get_random());
-}
-
 std::uint64_t get_available_memory_bytes() {
   return std::min(read_memory_bytes("MemAvailable"), read_cgroup_memory_limit());
 }
@@ -104,11 +100,6 @@ Status populate_pool(const fs::path& path) {
   return make_system_error(concatenate("cannot allocate the pool's ", format_size(size)));
 }
 
-Status check_free_memory(const fs::path& path, std::uint64_t size) {
-  RACKPOOL_TRY(check_capacity(size, get_available_memory_bytes(), "this machine's memory"));
-  return check_capacity(size, fs::space(path.parent_path()).available, path.parent_path().native());
-}
-
 Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
   RACKPOOL_TRY(check_free_memory(path, options.pool_bytes));
   // The file also holds the control region.
@@ -139,6 +130,15 @@ Status create_linked_pool(const fs::path& rack_directory, const PoolCreator& cre
 }
 
 }  // namespace
+
+fs::path make_shared_memory_path() {
+  return concatenate(kSharedMemoryPrefix, std::hex, get_system_runtime().get_random());
+}
+
+Status check_free_memory(const fs::path& path, std::uint64_t size) {
+  RACKPOOL_TRY(check_capacity(size, get_available_memory_bytes(), "this machine's memory"));
+  return check_capacity(size, fs::space(path.parent_path()).available, path.parent_path().native());
+}
 
 Status create_memory_pool(const fs::path& rack_directory, const PoolOptions& options) {
   std::error_code error;

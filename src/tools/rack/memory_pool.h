@@ -23,6 +23,10 @@ namespace rackpool::rack {
 [[nodiscard]] Status create_populated_pool(const std::filesystem::path& path,
                                            const PoolOptions& options);
 
+// Fails with `full` unless the machine, and the tmpfs of the new file `path`, have `size` bytes.
+[[nodiscard]] Status check_free_memory(const std::filesystem::path& path, std::uint64_t size);
+// Returns a random name in /dev/shm.
+[[nodiscard]] std::filesystem::path make_shared_memory_path();
 [[nodiscard]] bool is_on_tmpfs(const std::filesystem::path& path);
 // Whether `path` is a name that create_memory_pool gives a file in /dev/shm.
 [[nodiscard]] bool is_shared_memory_pool(const std::filesystem::path& path);

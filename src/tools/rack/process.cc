@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <fstream>
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
@@ -173,6 +174,22 @@ Status replace_this_process(const daemon::ProcessLayout& layout,
   record_unit(layout);
   lock_and_execute(layout.get_lock_file().c_str(), make_argument_vector(arguments).data());
   return make_start_error(layout, arguments[0]);
+}
+
+std::vector<Process> Process::list_children() const {
+  std::vector<Process> children;
+  std::error_code error;
+  const std::filesystem::directory_iterator end;
+  for (std::filesystem::directory_iterator task(concatenate("/proc/", pid_, "/task"), error);
+       task != end; task.increment(error)) {
+    std::ifstream child_ids(task->path() / "children");
+    for (pid_t child_id = 0; child_ids >> child_id;) {
+      if (Process child(child_id); child.descriptor_) children.push_back(std::move(child));
+    }
+  }
+  // Otherwise the directory may have been that of another process.
+  if (!has_pid()) children.clear();
+  return children;
 }
 
 Status Process::send_signal(int signal_number) const {

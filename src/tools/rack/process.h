@@ -34,6 +34,7 @@ class Process {
   [[nodiscard]] bool wait_for_exit(TimePoint deadline) const;
   // Returns whether the pid is still in use, which includes an unreaped zombie.
   [[nodiscard]] bool has_pid() const;
+  [[nodiscard]] std::vector<Process> list_children() const;
   // Returns whether every thread is stopped.
   [[nodiscard]] bool is_stopped() const;
 

@@ -6,6 +6,7 @@
 #include "core/pool/stored_pool.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
+#include "tools/rack/device_memory.h"
 #include "tools/rack/kept_pool.h"
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/rack_files.h"
@@ -54,6 +55,11 @@ Status RackChange::create_memory_pool(const PoolOptions& options) {
   RACKPOOL_TRY(rack::create_memory_pool(rack_.directory, options));
   has_created_memory_pool_ = true;
   return {};
+}
+
+Status RackChange::provide_device_memory(std::uint64_t required_bytes) {
+  has_created_device_memory_ = !has_device_memory(rack_);
+  return rack::provide_device_memory(rack_, required_bytes);
 }
 
 Status RackChange::create_pool_file(const fs::path& path, const PoolOptions& options) {
@@ -126,9 +132,18 @@ bool RackChange::remove_created_pool() const {
   return false;
 }
 
+// Nobody can save a value before the devices' addresses are published.
+bool RackChange::may_devices_hold_values() const {
+  if (read_pool_address(rack_).value_or("").empty()) return false;
+  const Result<CheckReport> report = Inspector::open({rack_.directory}).and_then(&Inspector::check);
+  return report && report->value_count != 0;
+}
+
 void RackChange::roll_back() const {
+  const bool keeps_devices = has_created_device_memory_ && may_devices_hold_values();
   restore_processes();
-  const bool keeps_pool = !remove_created_pool();
+  if (has_created_device_memory_ && !keeps_devices) std::ignore = remove_device_memory(rack_);
+  const bool keeps_pool = keeps_devices || !remove_created_pool();
   if (!keeps_pool) restore_entries();
   if (is_new_rack() && !keeps_pool) {
     std::ignore = remove_rack_files(rack_, SnapshotPolicy::keep, /*keeps_pool=*/false);

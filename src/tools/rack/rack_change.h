@@ -28,6 +28,7 @@ class RackChange {
   }
 
   [[nodiscard]] Status create_memory_pool(const PoolOptions& options);
+  [[nodiscard]] Status provide_device_memory(std::uint64_t required_bytes);
   // `path` is missing.
   [[nodiscard]] Status create_pool_file(const std::filesystem::path& path,
                                         const PoolOptions& options);
@@ -56,6 +57,7 @@ class RackChange {
 
   void restore_processes() const;
   void restore_entries() const;
+  [[nodiscard]] bool may_devices_hold_values() const;
   // Returns false if the pool still exists.
   [[nodiscard]] bool remove_created_pool() const;
 
@@ -65,6 +67,7 @@ class RackChange {
   bool was_stopped_;
   bool had_processes_;
   bool has_created_memory_pool_ = false;
+  bool has_created_device_memory_ = false;
   std::filesystem::path created_file_;
   std::vector<SavedEntry> entries_;
   std::vector<SavedProcess> processes_;

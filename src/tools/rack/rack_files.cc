@@ -18,6 +18,7 @@
 #include "services/support/files.h"
 #include "services/support/process.h"
 #include "services/support/record_directory_migration.h"
+#include "tools/rack/device_memory.h"
 #include "tools/rack/memory_pool.h"
 
 namespace rackpool::rack {
@@ -208,7 +209,8 @@ bool has_rack_files(const RackLayout& rack) {
 }
 
 bool has_pool_process(const RackLayout& rack) {
-  return ::access(rack.get_pool_process().get_settings_file().c_str(), F_OK) == 0;
+  return ::access(rack.get_pool_process().get_settings_file().c_str(), F_OK) == 0 ||
+         !list_local_devices(rack).empty();
 }
 
 Status create_rack_files(const RackLayout& rack, bool is_new_directory) {
@@ -360,6 +362,14 @@ std::vector<NodeId> list_local_nodes(const RackLayout& rack) {
   return node_ids;
 }
 
+std::vector<std::uint32_t> list_local_devices(const RackLayout& rack) {
+  std::vector<std::uint32_t> device_ids;
+  for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id) {
+    if (::access(rack.get_device(id).directory.c_str(), F_OK) == 0) device_ids.push_back(id);
+  }
+  return device_ids;
+}
+
 bool has_kept_snapshots(const RackLayout& rack) {
   return std::ranges::any_of(list_node_directories(rack),
                              [&](NodeId node_id) { return has_snapshots(rack.get_node(node_id)); });
@@ -409,9 +419,13 @@ Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool kee
   for (const NodeId node_id : list_node_directories(rack))
     RACKPOOL_TRY(remove_process_files(rack.get_node(node_id), policy, keeps_mounts));
   RACKPOOL_TRY(remove_process_files(rack.get_pool_process(), SnapshotPolicy::remove));
+  for (const std::uint32_t device_id : list_local_devices(rack))
+    RACKPOOL_TRY(remove_process_files(rack.get_device(device_id), SnapshotPolicy::remove));
+  if (!keeps_pool) RACKPOOL_TRY(remove_device_memory(rack));
   if (!keeps_pool) RACKPOOL_TRY(withdraw_pool_file(rack));
   if (std::error_code error; keeps_pool && is_published(rack, kAddressName) &&
-                             fs::exists(fs::symlink_status(rack.directory / kPoolName, error))) {
+                             (has_device_memory(rack) ||
+                              fs::exists(fs::symlink_status(rack.directory / kPoolName, error)))) {
     // Unlike a replacement, this needs no free space.
     RACKPOOL_TRY(daemon::write_private_file(rack.get_nodes_directory() / kAddressName, ""));
   } else {

@@ -18,7 +18,7 @@ namespace rackpool::rack {
 // Creates the nodes directory of a locked rack directory, or takes over that of a stopped rack.
 [[nodiscard]] Status create_rack_files(const daemon::RackLayout& rack, bool is_new_directory);
 [[nodiscard]] bool has_rack_files(const daemon::RackLayout& rack);
-// Whether a pool process has been started since the last `down`. It need not be running.
+// Whether a pool process or a device has been started since the last `down`. It need not run.
 [[nodiscard]] bool has_pool_process(const daemon::RackLayout& rack);
 [[nodiscard]] Status create_process_files(const daemon::ProcessLayout& process,
                                           const daemon::Settings& settings);
@@ -63,6 +63,7 @@ namespace rackpool::rack {
 
 // In ascending order.
 [[nodiscard]] std::vector<NodeId> list_local_nodes(const daemon::RackLayout& rack);
+[[nodiscard]] std::vector<std::uint32_t> list_local_devices(const daemon::RackLayout& rack);
 
 // containerd's snapshots hold containers' writable layers, which nothing can recreate.
 enum class SnapshotPolicy { keep, remove };

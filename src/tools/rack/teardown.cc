@@ -16,6 +16,7 @@
 #include "services/daemon/client.h"
 #include "services/mount/containerd_containers.h"
 #include "services/mount/fuse/keeper.h"
+#include "tools/rack/device_memory.h"
 #include "tools/rack/kept_pool.h"
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/node_pins.h"
@@ -45,6 +46,14 @@ Result<std::vector<Process>> signal_processes(std::span<const ProcessLayout> lay
                                               int signal_number) {
   RACKPOOL_ASSIGN(processes, find_processes(layouts));
   for (const Process& process : processes) RACKPOOL_TRY(process.send_signal(signal_number));
+  return std::move(processes);
+}
+
+// Each parent precedes its children.
+Result<std::vector<Process>> find_process_trees(std::span<const ProcessLayout> layouts) {
+  RACKPOOL_ASSIGN(processes, find_processes(layouts));
+  for (std::size_t index = 0, parent_count = processes.size(); index < parent_count; ++index)
+    std::ranges::move(processes[index].list_children(), std::back_inserter(processes));
   return std::move(processes);
 }
 
@@ -121,6 +130,26 @@ Status kill_processes(std::span<const ProcessLayout> layouts) {
   return make_signal_timeout_error("SIGKILL");
 }
 
+Status check_any_is_running(std::span<const ProcessLayout> layouts, std::string_view operation) {
+  if (std::ranges::any_of(layouts, [](auto& layout) { return !!find_process_id(layout); }))
+    return {};
+  return make_error(ErrorCode::unavailable,
+                    concatenate("cannot ", operation, " a process that is not running"));
+}
+
+Status kill_process_trees(std::span<const ProcessLayout> layouts) {
+  RACKPOOL_ASSIGN(processes, find_process_trees(layouts));
+  for (const Process& process : processes) RACKPOOL_TRY(process.send_signal(SIGKILL));
+  if (wait_for_exits(processes, kSignalTimeout)) return {};
+  return make_signal_timeout_error("SIGKILL");
+}
+
+Status signal_process_trees(std::span<const ProcessLayout> layouts, int signal_number) {
+  RACKPOOL_ASSIGN(processes, find_process_trees(layouts));
+  for (const Process& process : processes) RACKPOOL_TRY(process.send_signal(signal_number));
+  return {};
+}
+
 Status terminate_processes(std::span<const ProcessLayout> layouts) {
   std::ranges::for_each(layouts, record_stop_request);
   RACKPOOL_ASSIGN(processes, signal_processes(layouts, SIGTERM));
@@ -160,6 +189,10 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   layouts.push_back(rack.get_pool_process());
   const std::span nodes = std::span(layouts).first(layouts.size() - 1);
   RACKPOOL_ASSIGN(processes, find_processes(layouts));
+  std::vector<ProcessLayout> devices;
+  for (const std::uint32_t id : list_local_devices(rack)) devices.push_back(rack.get_device(id));
+  RACKPOOL_ASSIGN(device_processes, find_process_trees(devices));
+  RACKPOOL_TRY(signal_process_trees(devices, SIGCONT));
   // The last writer synchronises the file at its exit. SIGKILL does not interrupt that, so with
   // many dirty pages it would exceed kSignalTimeout.
   write_back_pool(rack.directory / "pool");
@@ -188,10 +221,14 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   for (const NodeId node_id : pinning_ids) release_unmounted_pins(rack, node_id);
   RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
   wait_for_executor(rack.get_pool_process());
+  // A device's memory is complete at every instant.
+  RACKPOOL_TRY(kill_process_trees(devices));
+  std::ranges::move(device_processes, std::back_inserter(processes));
   if (!options.keeps_pool) RACKPOOL_TRY(remove_memory_pool(rack.directory));
   Status persistence = end_interrupted_session(rack.directory / "pool");
   RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy, options.keeps_pool));
   if (persistence && options.keeps_pool) persistence = save_kept_pool(rack);
+  if (persistence && options.keeps_pool) persistence = save_device_snapshots(rack);
   wait_until_all(processes, options.reap_timeout, std::not_fn(&Process::has_pid));
   return persistence;
 }

@@ -17,6 +17,14 @@ namespace rackpool::rack {
 [[nodiscard]] Status pause_processes(std::span<const daemon::ProcessLayout> layouts);
 [[nodiscard]] Status resume_processes(std::span<const daemon::ProcessLayout> layouts);
 
+// Fails with `unavailable`, and the message "cannot `operation` ...", if none of them is running.
+[[nodiscard]] Status check_any_is_running(std::span<const daemon::ProcessLayout> layouts,
+                                          std::string_view operation);
+// These two include the children, such as a device's etcd member. Only the first waits.
+[[nodiscard]] Status kill_process_trees(std::span<const daemon::ProcessLayout> layouts);
+[[nodiscard]] Status signal_process_trees(std::span<const daemon::ProcessLayout> layouts,
+                                          int signal_number);
+
 // Terminates the node. Stops its unit and masks its FUSE mount even if the node was dead.
 [[nodiscard]] Status stop_node(const daemon::RackLayout& rack, NodeId node_id);
 

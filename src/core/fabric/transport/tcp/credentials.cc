@@ -47,10 +47,10 @@ bool describe_certificate(X509* certificate, EVP_PKEY* key, const std::string& n
          X509_set_pubkey(certificate, key);
 }
 
-// Self-signed if `issuer` is null.
+// Self-signed if `issuer` is null. `identity` provides the key.
 Result<Identity> create_identity(const std::string& name, const Identity* issuer,
-                                 std::initializer_list<Extension> extensions) {
-  Identity identity;
+                                 std::initializer_list<Extension> extensions,
+                                 Identity identity = {}) {
   X509* const certificate = identity.certificate.get();
   const Identity& signer = issuer != nullptr ? *issuer : identity;
   bool is_valid =
@@ -108,6 +108,31 @@ Status create_credentials(const std::filesystem::path& directory) {
   RACKPOOL_TRY(write_identity(directory / kAuthorityFileName, authority, false));
   RACKPOOL_TRY(write_identity(directory / kPoolIdentityFileName, pool, true));
   return write_identity(directory / kNodeIdentityFileName, node, true);
+}
+
+Status derive_etcd_credentials(const std::filesystem::path& credentials_directory,
+                               const std::string& host,
+                               const std::filesystem::path& output_directory) {
+  const std::filesystem::path path = credentials_directory / kPoolIdentityFileName;
+  const OpenSslPointer<BIO, BIO_free_all> input(BIO_new_file(path.c_str(), "re"));
+  Identity pool;
+  pool.key.reset(input ? PEM_read_bio_PrivateKey(input.get(), nullptr, nullptr, nullptr) : nullptr);
+  if (!pool.key) return make_openssl_error(concatenate("load the key in ", path));
+  RACKPOOL_ASSIGN(authority, create_identity("RackPool etcd authority", nullptr,
+                                             {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                              {NID_key_usage, "critical,keyCertSign"}},
+                                             std::move(pool)));
+  const std::string name = host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+  const OpenSslPointer<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(
+      a2i_IPADDRESS(name.c_str()));
+  const std::string alternative_name = (address ? "IP:" : "DNS:") + name;
+  RACKPOOL_ASSIGN(member, create_identity("RackPool etcd member", &authority,
+                                          {{NID_ext_key_usage, "critical,serverAuth,clientAuth"},
+                                           {NID_subject_alt_name, alternative_name.c_str()}}));
+  for (const char* file_name : {kAuthorityFileName, kEtcdIdentityFileName})
+    ::unlink((output_directory / file_name).c_str());
+  RACKPOOL_TRY(write_identity(output_directory / kAuthorityFileName, authority, false));
+  return write_identity(output_directory / kEtcdIdentityFileName, member, true);
 }
 
 }  // namespace rackpool

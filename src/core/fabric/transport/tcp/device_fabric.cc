@@ -1,0 +1,218 @@
+#include "core/fabric/transport/tcp/device_fabric.h"
+
+#include <sys/socket.h>
+
+#include <boost/container/small_vector.hpp>
+#include <list>
+
+#include "core/base/errors.h"
+#include "core/fabric/shard/sharded_fabric.h"
+#include "core/fabric/transport/tcp/message_stream.h"
+
+namespace rackpool::tcp {
+namespace {
+
+using shard::Call;
+using shard::Lane;
+
+// Shared by the channels of one fabric.
+struct DeviceDirectory {
+  std::vector<std::string> addresses;
+  // A name that could not be resolved at first is resolved again for each connection.
+  std::vector<Result<Endpoint>> endpoints;
+  OpenSslOwner<asio::ssl::context> context;
+  std::atomic<bool> was_access_denied{false};
+};
+
+// It belongs to one thread while it has pending calls, so no call waits for another thread.
+struct DeviceConnection {
+  DeviceConnection(asio::ssl::context& context, const Result<Endpoint>& endpoint,
+                   std::size_t idle_list_index)
+      : stream(context, endpoint), list_index(idle_list_index) {}
+
+  MessageStream stream;
+  const std::size_t list_index;
+  // The call with the tag `first_tag + i`, or null once it has ended. A response with an earlier
+  // tag is that of a cancelled call.
+  std::vector<Call*> calls;
+  std::uint64_t first_tag = 0;
+  std::size_t pending_count = 0;
+};
+
+using ConnectionList = boost::container::small_vector<DeviceConnection*, 32>;
+
+DeviceConnection* get_connection(const Call& call) {
+  return std::bit_cast<DeviceConnection*>(call.transport_word);
+}
+
+class DeviceChannel final : public shard::Channel {
+ public:
+  explicit DeviceChannel(std::shared_ptr<DeviceDirectory> directory)
+      : directory_(std::move(directory)), idle_lists_(2 * directory_->addresses.size()) {}
+
+  void start(std::span<Call* const> calls) override {
+    ConnectionList connections;
+    for (Call* const call : calls) {
+      const bool is_lease = call->lane == Lane::lease;
+      const std::size_t list_index = 2 * std::size_t{to_integer(call->device)} + (is_lease ? 1 : 0);
+      if (list_index >= idle_lists_.size()) {
+        call->set_failed();
+        continue;
+      }
+      const auto found = std::ranges::find(connections, list_index, &DeviceConnection::list_index);
+      DeviceConnection& connection =
+          found != connections.end() ? **found : *connections.emplace_back(&acquire(list_index));
+      call->transport_word = std::bit_cast<std::uint64_t>(&connection);
+      connection.stream.queue_message(is_lease ? MessageKind::lease : MessageKind::shard,
+                                      connection.first_tag + connection.calls.size(), call->request,
+                                      call->payload);
+      connection.calls.push_back(call);
+      ++connection.pending_count;
+    }
+    for (DeviceConnection* const connection : connections) {
+      if (is_closed_.load()) connection->stream.abort_connection();
+      connection->stream.send_queued();
+      if (connection->stream.has_failed()) release(*connection);
+    }
+  }
+
+  void wait(std::span<Call* const> calls, Duration timeout) override {
+    ConnectionList connections;
+    for (const Call* const call : calls) {
+      if (call->is_pending() && std::ranges::count(connections, get_connection(*call)) == 0)
+        connections.push_back(get_connection(*call));
+    }
+    TimePoint now = get_system_runtime().get_time();
+    const TimePoint deadline = add_saturating(now, timeout);
+    boost::container::small_vector<pollfd, 32> requests;
+    while (!connections.empty()) {
+      requests.clear();
+      for (const DeviceConnection* const connection : connections)
+        requests.push_back(connection->stream.get_poll_request());
+      wait_for_sockets({requests.data(), requests.size()}, deadline - now);
+      now = get_system_runtime().get_time();
+      for (std::size_t index = connections.size(); index-- > 0;) {
+        DeviceConnection& connection = *connections[index];
+        if (requests[index].revents != 0) exchange_messages(connection);
+        if (connection.stream.is_stalled(now)) connection.stream.abort_connection();
+        if (connection.pending_count != 0 && !connection.stream.has_failed()) continue;
+        release(connection);
+        connections.erase(connections.begin() + static_cast<std::ptrdiff_t>(index));
+      }
+      if (now >= deadline) return;
+    }
+  }
+
+  void cancel(std::span<Call* const> calls) override {
+    for (Call* const call : calls) {
+      if (!call->is_pending() || call->transport_word == 0) continue;
+      DeviceConnection& connection = *get_connection(*call);
+      call->transport_word = 0;
+      *std::ranges::find(connection.calls, call) = nullptr;
+      if (--connection.pending_count == 0) release(connection);
+    }
+  }
+
+  void close() override {
+    const std::scoped_lock lock(mutex_);
+    is_closed_.store(true);
+    for (const DeviceConnection& connection : connections_)
+      ::shutdown(connection.stream.get_descriptor(), SHUT_RDWR);
+  }
+
+ private:
+  static void exchange_messages(DeviceConnection& connection) {
+    connection.stream.send_queued();
+    while (connection.pending_count != 0) {
+      const std::optional<Message> response = connection.stream.receive_message();
+      if (!response) return;
+      const std::uint64_t index = response->header.tag - connection.first_tag;
+      if (index >= connection.calls.size() || connection.calls[index] == nullptr) continue;
+      --connection.pending_count;
+      std::exchange(connection.calls[index], nullptr)->set_response(response->bytes);
+    }
+  }
+
+  DeviceConnection* take_idle_connection(std::size_t list_index) {
+    const std::scoped_lock lock(mutex_);
+    std::vector<DeviceConnection*>& list = idle_lists_[list_index];
+    if (list.empty()) return nullptr;
+    DeviceConnection* const connection = list.back();
+    list.pop_back();
+    return connection;
+  }
+
+  DeviceConnection& acquire(std::size_t list_index) {
+    while (DeviceConnection* const connection = take_idle_connection(list_index)) {
+      const auto is_stalled = [&] {
+        return connection->stream.is_stalled(get_system_runtime().get_time());
+      };
+      while (is_stalled() && connection->stream.receive_message()) {
+      }
+      if (!is_stalled()) return *connection;
+      connection->stream.abort_connection();
+      release(*connection);
+    }
+    const std::size_t device = list_index / 2;
+    const Result<Endpoint>& endpoint = directory_->endpoints[device];
+    std::list<DeviceConnection> node;
+    DeviceConnection& connection = node.emplace_back(
+        *directory_->context, endpoint ? endpoint : resolve_endpoint(directory_->addresses[device]),
+        list_index);
+    const std::scoped_lock lock(mutex_);
+    connections_.splice(connections_.end(), node);
+    return connection;
+  }
+
+  // Fails the pending calls, of which only a failed connection has any.
+  void release(DeviceConnection& connection) {
+    for (Call* const call : connection.calls) {
+      if (call != nullptr) call->set_failed();
+    }
+    connection.first_tag += connection.calls.size();
+    connection.calls.clear();
+    const bool has_failed = connection.stream.has_failed();
+    if (has_failed && connection.stream.describe_failure().code == ErrorCode::access_denied)
+      directory_->was_access_denied.store(true);
+    // It is destroyed after the mutex is released.
+    std::list<DeviceConnection> node;
+    const std::scoped_lock lock(mutex_);
+    if (!has_failed) return idle_lists_[connection.list_index].push_back(&connection);
+    node.splice(node.end(), connections_, std::ranges::find_if(connections_, [&](auto& other) {
+                  return &other == &connection;
+                }));
+  }
+
+  const std::shared_ptr<DeviceDirectory> directory_;
+  std::atomic<bool> is_closed_{false};
+  Mutex mutex_;
+  std::list<DeviceConnection> connections_;
+  // For each device, those of the other lanes and those of the lease lane.
+  std::vector<std::vector<DeviceConnection*>> idle_lists_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<Fabric>> open_device_fabric(
+    const std::vector<std::string>& addresses, const std::filesystem::path& credentials_directory) {
+  RACKPOOL_ASSIGN(context, create_tls_context(credentials_directory, TlsRole::node));
+  const auto directory = std::make_shared<DeviceDirectory>();
+  directory->context.reset(context.release());
+  directory->addresses = addresses;
+  for (const std::string& address : addresses) {
+    const Result<Endpoint>& endpoint = directory->endpoints.emplace_back(resolve_endpoint(address));
+    if (has_error(endpoint, ErrorCode::invalid_argument)) return tl::unexpected(endpoint.error());
+  }
+  Result<std::shared_ptr<Fabric>> fabric = shard::open_sharded_fabric(
+      get_system_runtime(),
+      [directory](std::uint64_t /*node_count*/) {
+        return std::make_unique<DeviceChannel>(directory);
+      },
+      addresses.size());
+  if (fabric || !directory->was_access_denied.load()) return fabric;
+  return make_error(ErrorCode::access_denied,
+                    "TLS with the pool's devices failed; both sides need credentials from the same "
+                    "directory");
+}
+
+}  // namespace rackpool::tcp

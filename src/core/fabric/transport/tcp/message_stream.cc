@@ -1,0 +1,149 @@
+#include "core/fabric/transport/tcp/message_stream.h"
+
+#include <sys/socket.h>
+
+#include <boost/asio/ssl/error.hpp>
+
+#include "core/base/errors.h"
+#include "core/fabric/shard/messages.h"
+#include "core/fabric/shard/wire.h"
+
+namespace rackpool::tcp {
+namespace {
+
+constexpr std::size_t kReceiveBytes = std::size_t{64} << 10;
+
+void disable_delay(int socket) {
+  const int is_enabled = 1;
+  setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled);
+}
+
+}  // namespace
+
+MessageStream::MessageStream(asio::ssl::context& context, const Result<Endpoint>& endpoint)
+    : tls_(context, TlsRole::node), is_client_(true) {
+  if (!endpoint) {
+    error_ = asio::error::host_not_found;
+    return;
+  }
+  socket_ = ProcessLocalDescriptor::create([&] {
+    return ::socket(endpoint->protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  });
+  if (!socket_ ||
+      (::connect(socket_.get(), endpoint->data(), endpoint->size()) != 0 && errno != EINPROGRESS)) {
+    error_.assign(errno, boost::system::system_category());
+    return;
+  }
+  disable_delay(socket_.get());
+  tls_.continue_handshake(error_);
+}
+
+MessageStream::MessageStream(asio::ssl::context& context, ProcessLocalDescriptor socket)
+    : socket_(std::move(socket)), tls_(context, TlsRole::pool_process), is_client_(false) {
+  disable_delay(socket_.get());
+}
+
+pollfd MessageStream::get_poll_request() const {
+  const bool has_output = const_cast<TlsEngine&>(tls_).get_output().get_size() != 0;
+  return {.fd = socket_.get(),
+          .events = static_cast<short>(has_output ? POLLIN | POLLOUT : POLLIN)};
+}
+
+Error MessageStream::describe_failure() const {
+  if (error_.category() != asio::error::get_ssl_category())
+    return {ErrorCode::unavailable, error_.message()};
+  return {ErrorCode::access_denied,
+          "TLS failed; both sides need credentials from the same directory"};
+}
+
+void MessageStream::abort_connection() {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+  if (!error_) error_ = asio::error::timed_out;
+}
+
+void MessageStream::queue_message(MessageKind kind, std::uint64_t tag, Bytes bytes,
+                                  std::span<const Bytes> payload) {
+  std::size_t size = bytes.size();
+  for (const Bytes part : payload) size += part.size();
+  output_.append(
+      shard::get_value_bytes(MessageHeader{kind, static_cast<std::uint32_t>(size), tag}));
+  output_.append(bytes);
+  for (const Bytes part : payload) output_.append(part);
+  if (is_client_ && outstanding_count_++ == 0) progress_time_ = get_system_runtime().get_time();
+}
+
+void MessageStream::check_transfer(ssize_t result) {
+  if (result == 0) error_ = asio::error::eof;
+  if (result < 0 && errno != EAGAIN) error_.assign(errno, boost::system::system_category());
+}
+
+void MessageStream::send_queued() {
+  ByteQueue& ciphertext = tls_.get_output();
+  while (!error_) {
+    if (tls_.is_established()) tls_.refill_output(output_, error_);
+    if (error_ || ciphertext.get_size() == 0) return;
+    const ssize_t size =
+        ::send(socket_.get(), ciphertext.get_bytes().data(), ciphertext.get_size(), MSG_NOSIGNAL);
+    check_transfer(size);
+    if (size <= 0) return;
+    ciphertext.consume(size);
+  }
+}
+
+bool MessageStream::receive_plaintext() {
+  if (tls_.is_established()) {
+    const std::size_t size = tls_.decrypt_input(input_.reserve(kReceiveBytes), error_);
+    input_.commit(size);
+    if (size != 0 || error_) return size != 0;
+  }
+  const MutableBytes space = tls_.get_input().reserve(kReceiveBytes);
+  const ssize_t size = ::recv(socket_.get(), space.data(), space.size(), 0);
+  check_transfer(size);
+  if (size <= 0) return false;
+  tls_.get_input().commit(size);
+  if (is_client_) progress_time_ = get_system_runtime().get_time();
+  if (tls_.is_established()) return true;
+  // After a failure, the output is an alert that names the cause.
+  SystemError handshake_error;
+  tls_.continue_handshake(handshake_error);
+  send_queued();
+  if (handshake_error) error_ = handshake_error;
+  return true;
+}
+
+std::optional<Message> MessageStream::take_message() {
+  shard::WireReader reader(input_.get_bytes());
+  const auto header = reader.read_value<MessageHeader>();
+  if (reader.is_truncated()) return std::nullopt;
+  if (header.kind < MessageKind::shard || header.kind > MessageKind::control ||
+      header.size > shard::kMaxMessageBytes) {
+    error_ = asio::error::invalid_argument;
+    return std::nullopt;
+  }
+  const Bytes bytes = reader.read_bytes(header.size);
+  if (reader.is_truncated()) return std::nullopt;
+  input_.consume(sizeof header + header.size);
+  outstanding_count_ -= std::min<std::size_t>(outstanding_count_, 1);
+  return Message{header, bytes};
+}
+
+std::optional<Message> MessageStream::receive_message() {
+  do {
+    if (const std::optional<Message> message = take_message()) return message;
+  } while (!error_ && receive_plaintext());
+  return std::nullopt;
+}
+
+Result<Endpoint> resolve_endpoint(const std::string& address) {
+  return resolve_address(address).map([](const auto& endpoints) { return endpoints.front(); });
+}
+
+void wait_for_sockets(std::span<pollfd> requests, Duration timeout) {
+  timeout = std::max(timeout, Duration::zero());
+  const timespec time{.tv_sec = timeout.count() / std::nano::den,
+                      .tv_nsec = timeout.count() % std::nano::den};
+  ppoll(requests.data(), requests.size(), &time, nullptr);
+}
+
+}  // namespace rackpool::tcp

@@ -1,0 +1,93 @@
+// Tagged messages over one non-blocking TLS connection to a device of a pool of several devices.
+// Each request has one response with the same tag.
+#pragma once
+
+#include <poll.h>
+
+#include <optional>
+
+#include "core/base/process_local.h"
+#include "core/base/runtime.h"
+#include "core/fabric/transport/tcp/tls_engine.h"
+
+namespace rackpool::tcp {
+
+enum class MessageKind : std::uint32_t {
+  // Of core/fabric/shard/messages.h. An orderly close after a `lease` request detaches its issuer.
+  shard = 0x52500001,
+  lease,
+  // For the device's controller.
+  control,
+};
+
+struct MessageHeader {
+  MessageKind kind{};
+  std::uint32_t size = 0;
+  std::uint64_t tag = 0;
+};
+
+struct Message {
+  MessageHeader header;
+  Bytes bytes;
+};
+
+// One thread uses it at a time. After an error it does nothing.
+class MessageStream {
+ public:
+  // A connection on which a response is overdue by this much may be in TCP's retransmission
+  // backoff, so its user replaces it.
+  static constexpr Duration kStallTimeout = std::chrono::seconds(2);
+
+  // Starts to connect to `endpoint`.
+  MessageStream(asio::ssl::context& context, const Result<Endpoint>& endpoint);
+  // For a device's side of a connection.
+  MessageStream(asio::ssl::context& context, ProcessLocalDescriptor socket);
+
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  [[nodiscard]] pollfd get_poll_request() const;
+  [[nodiscard]] bool is_established() const { return tls_.is_established(); }
+  [[nodiscard]] bool has_failed() const { return static_cast<bool>(error_); }
+  // Whether the peer has closed the connection, as opposed to resetting it.
+  [[nodiscard]] bool has_peer_closed() const { return error_ == asio::error::eof; }
+  // `access_denied` if either side has rejected the other's certificate.
+  [[nodiscard]] Error describe_failure() const;
+  // For a client.
+  [[nodiscard]] bool is_stalled(TimePoint now) const {
+    return outstanding_count_ != 0 && now - progress_time_ > kStallTimeout;
+  }
+  [[nodiscard]] std::size_t get_unsent_bytes() const { return output_.get_size(); }
+
+  // Queues one message of `bytes` and then each part of `payload`.
+  void queue_message(MessageKind kind, std::uint64_t tag, Bytes bytes,
+                     std::span<const Bytes> payload = {});
+  // Sends as much as the socket accepts.
+  void send_queued();
+  // Returns the next message, if it has arrived. Only the next call invalidates it.
+  [[nodiscard]] std::optional<Message> receive_message();
+  // Makes the destructor reset the connection, which detaches no port.
+  void abort_connection();
+
+ private:
+  [[nodiscard]] std::optional<Message> take_message();
+  // Returns whether it has made progress.
+  [[nodiscard]] bool receive_plaintext();
+  void check_transfer(ssize_t result);
+
+  ProcessLocalDescriptor socket_;
+  TlsEngine tls_;
+  const bool is_client_;
+  SystemError error_;
+  // Plaintext.
+  ByteQueue input_;
+  ByteQueue output_;
+  std::size_t outstanding_count_ = 0;
+  TimePoint progress_time_;
+};
+
+// Returns the first endpoint of HOST:PORT.
+[[nodiscard]] Result<Endpoint> resolve_endpoint(const std::string& address);
+
+// Waits for any of `requests`, for at most `timeout`.
+void wait_for_sockets(std::span<pollfd> requests, Duration timeout);
+
+}  // namespace rackpool::tcp

@@ -1,0 +1,196 @@
+#include "services/device/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "core/base/hash.h"
+
+namespace rackpool::device {
+namespace {
+
+constexpr Duration kAllocationRetryDelay = std::chrono::seconds(5);
+
+std::string encode_map(const ShardMap& map) {
+  const std::vector<std::byte> bytes = map.encode();
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+bool knows_newer_map(const RackView& view, const ShardMap& map) {
+  return std::ranges::any_of(view.reports, [&](const std::optional<DeviceReport>& report) {
+    return report && report->pool_id == map.geometry.pool_id && report->map_version > map.version;
+  });
+}
+
+bool is_current(const RackView& view, const ShardMap* map, const ShardMap& stored_map) {
+  if (stored_map.device_count != view.get_device_count() || knows_newer_map(view, stored_map))
+    return false;
+  if (map == nullptr) return true;
+  if (map->geometry.pool_id == stored_map.geometry.pool_id)
+    return stored_map.version > map->version || stored_map.encode() == map->encode();
+  // Only a pool without any memory is replaced, unless that memory is of an earlier pool than the
+  // one that other devices serve.
+  const DeviceReport& own_report = view.get_own_report();
+  if (own_report.replicas.empty() && own_report.saved_replicas.empty()) return true;
+  return !own_report.has_adopted_map &&
+         std::ranges::any_of(view.reports, [&](const std::optional<DeviceReport>& report) {
+           return report && report->has_adopted_map &&
+                  report->pool_id == stored_map.geometry.pool_id;
+         });
+}
+
+bool is_named(const ShardMap& map, ShardId shard, ReplicaId replica) {
+  const ReplicaChain& chain = map.get_chain(shard);
+  return chain.head.replica == replica || chain.tail.replica == replica;
+}
+
+Status apply_plan(ShardMap& map, const ReplicaPlan& plan, const ChainMember& member) {
+  if (plan.role == ReplicaPlan::Role::first_head) return map.place_head(plan.shard, member);
+  if (plan.role == ReplicaPlan::Role::tail) return map.add_tail(plan.shard, member);
+  return map.restore_head(plan.shard, plan.previous, member);
+}
+
+}  // namespace
+
+void Controller::add_to_report(DeviceReport& report) const {
+  report.has_space = clock_.get_time() >= next_allocation_time_.load();
+  report.store_digest = store_digest_.load();
+}
+
+void Controller::handle_peer_map(const ShardMap& map) {
+  const std::lock_guard lock(peer_map_mutex_);
+  if (accepts_peer_maps_) host_.adopt_peer_map(map);
+}
+
+void Controller::update_pending_replicas(const ShardMap& map,
+                                         const std::vector<ReplicaPlan>& plans) {
+  std::erase_if(pending_replicas_, [&](const auto& entry) {
+    const auto& [shard, pending] = entry;
+    if (is_named(map, shard, pending.replica)) return true;
+    if (pending.base_version == map.version || std::ranges::count(plans, pending.plan) != 0)
+      return false;
+    host_.remove_replica(shard);
+    return true;
+  });
+  for (const ReplicaPlan& plan : plans) {
+    if (pending_replicas_.contains(plan.shard)) continue;
+    if (plan.role != ReplicaPlan::Role::restored_head &&
+        clock_.get_time() < next_allocation_time_.load()) {
+      continue;
+    }
+    if (const Result<ReplicaId> replica = host_.add_replica(plan)) {
+      pending_replicas_[plan.shard] = {plan, *replica};
+    } else {
+      spdlog::error("cannot add a replica of shard {}: {}", to_integer(plan.shard),
+                    replica.error().message);
+      next_allocation_time_.store(clock_.get_time() + kAllocationRetryDelay);
+    }
+    // An allocation takes time, so the next one needs a new view.
+    break;
+  }
+}
+
+ShardMap Controller::plan_map(const RackView& view, const ShardMap& map) {
+  const bool lacks_tail = std::ranges::any_of(
+      map.chains, [](const ReplicaChain& chain) { return !chain.tail.exists() && !chain.is_lost; });
+  if (!lacks_tail) degradation_time_.reset();
+  if (lacks_tail && !degradation_time_) degradation_time_ = clock_.get_time();
+
+  const std::optional<std::vector<bool>> is_live = select_live_devices(view, map);
+  if (!is_live || knows_newer_map(view, map)) return map;
+  const MapPlanner planner(view, map, *is_live);
+  // A failover never waits for an allocation.
+  ShardMap next = planner.apply_observations();
+  if (next.version != map.version) return next;
+
+  const std::vector<ReplicaPlan> plans = planner.plan_replicas(
+      degradation_time_ && clock_.get_time() - *degradation_time_ >= kRepairDelay);
+  // A replica that was named and dropped again, or whose memory was lost.
+  std::erase_if(pending_replicas_, [&](const auto& entry) {
+    return view.get_own_report().find_replica(entry.second.replica) == nullptr;
+  });
+  update_pending_replicas(map, plans);
+  for (auto& [shard, pending] : pending_replicas_) {
+    if (std::ranges::count(plans, pending.plan) != 0 &&
+        apply_plan(next, pending.plan, {view.own_device, pending.replica})) {
+      pending.base_version = map.version;
+    }
+  }
+  if (plans.empty() && std::ranges::all_of(map.chains, &ReplicaChain::is_lost)) {
+    if (Result<ShardMap> new_map = host_.create_map()) {
+      new_map->version = map.version + 1;
+      return std::move(*new_map);
+    }
+  }
+  return next;
+}
+
+bool Controller::handle_result(const RackView& view, const ShardMap* map,
+                               const Result<StoredValue>& result) {
+  outdated_value_.reset();
+  if (!result) {
+    store_digest_.store(0);
+    if (!std::exchange(has_logged_store_error_, true))
+      spdlog::warn("cannot reach the shard map's store: {}", result.error().message);
+    next_poll_time_ = {};
+    return false;
+  }
+  if (std::exchange(has_logged_store_error_, false)) spdlog::info("reached the shard map's store");
+  const Result<ShardMap> stored_map = ShardMap::decode(to_bytes(result->bytes));
+  bool is_new = false;
+  const bool is_store_current = stored_map && is_current(view, map, *stored_map);
+  {
+    const std::lock_guard lock(peer_map_mutex_);
+    accepts_peer_maps_ = is_store_current;
+  }
+  if (is_store_current) {
+    const DeviceReport& report = view.get_own_report();
+    is_new = !report.has_adopted_map || report.map_version != stored_map->version;
+    host_.adopt_map(*stored_map);
+    next_poll_time_ = clock_.get_time() + kStorePollInterval;
+  } else {
+    outdated_value_ = *result;
+  }
+  // After the adoption, for invariant 3.
+  store_digest_.store(hash_text(result->bytes, hash_text(result->key, 0)) | 1);
+  return is_new;
+}
+
+std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
+  if (!std::ranges::all_of(view.reports, [&](const std::optional<DeviceReport>& report) {
+        return report && report->store_digest == store_digest_.load();
+      })) {
+    return std::nullopt;
+  }
+  const std::optional<DeviceId> device = select_newest_map(view);
+  if (device.value_or(DeviceId{0}) != view.own_device) return std::nullopt;
+  if (device) return *host_.get_map();
+  Result<ShardMap> map = host_.create_map();
+  if (map) return std::move(*map);
+  spdlog::error("cannot create the pool: {}", map.error().message);
+  return std::nullopt;
+}
+
+bool Controller::run_step(const RackView& view) {
+  const std::shared_ptr<const ShardMap> map = host_.get_map();
+  const DeviceReport& report = view.get_own_report();
+  if (outdated_value_) {
+    if (const std::optional<ShardMap> seed_map = find_seed_map(view)) {
+      spdlog::info("storing version {} of the shard map in an empty or outdated store",
+                   seed_map->version);
+      return handle_result(view, map.get(),
+                           store_.compare_and_swap(view, *outdated_value_, encode_map(*seed_map)));
+    }
+  } else if (report.has_adopted_map) {
+    if (map->version != report.map_version) return true;
+    if (const ShardMap next = plan_map(view, *map); next.version != map->version) {
+      return handle_result(
+          view, map.get(),
+          store_.compare_and_swap(view, {.bytes = encode_map(*map)}, encode_map(next)));
+    }
+    if (clock_.get_time() < next_poll_time_) return false;
+  }
+  return handle_result(view, map.get(), store_.load_value(view));
+}
+
+}  // namespace rackpool::device

@@ -1,0 +1,106 @@
+// Keeps the shard map in its store, and changes it when devices fail and return.
+//
+// Invariants, none of which uses a clock:
+// 1. A device adopts only a map that was stored. It saves the map first.
+// 2. A proposal is a compare-and-swap from the adopted map. It may take effect until the stored
+//    version changes, so the replicas that it names stay until then.
+// 3. A store that is empty or outdated receives the newest map of all devices, but only after each
+//    device has read that same value from it. From that read on, a device adopts no map of a peer.
+//    So none can still learn of a newer one. See models/map_store.pml.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "services/device/map_planner.h"
+
+namespace rackpool::device {
+
+// What one call to the store returned.
+struct StoredValue {
+  // Distinguishes the store from every earlier one of these devices.
+  std::string key;
+  // Empty if the key is missing.
+  std::string bytes;
+};
+
+// A linearizable register. A call that fails may still take effect.
+class MapStore {
+ public:
+  virtual ~MapStore() = default;
+
+  [[nodiscard]] virtual Result<StoredValue> load_value(const RackView& view) = 0;
+  // Without `expected.key`, it uses the current key. Returns the value afterwards.
+  [[nodiscard]] virtual Result<StoredValue> compare_and_swap(const RackView& view,
+                                                             const StoredValue& expected,
+                                                             const std::string& bytes) = 0;
+};
+
+// The device's own replicas and map.
+class ReplicaHost {
+ public:
+  virtual ~ReplicaHost() = default;
+
+  // The adopted map, or else the one that an earlier process saved, or else null.
+  [[nodiscard]] virtual std::shared_ptr<const ShardMap> get_map() const = 0;
+  // Ignores a map of the adopted pool that is not newer. A map of another pool discards all
+  // replicas.
+  virtual void adopt_map(const ShardMap& map) = 0;
+  // The same, but it ignores a map of another pool than the adopted one.
+  virtual void adopt_peer_map(const ShardMap& map) = 0;
+  // Returns the first map of a new pool.
+  [[nodiscard]] virtual Result<ShardMap> create_map() = 0;
+  // The replica stays until `remove_replica`, or until a map has named it and a later one does not.
+  [[nodiscard]] virtual Result<ReplicaId> add_replica(const ReplicaPlan& plan) = 0;
+  virtual void remove_replica(ShardId shard) = 0;
+};
+
+// One thread calls `run_step`. The other methods are thread-safe.
+class Controller {
+ public:
+  // A shard's preferred device has this long to return, before another one takes the second copy.
+  static constexpr Duration kRepairDelay = std::chrono::seconds(2);
+  static constexpr Duration kStorePollInterval = std::chrono::seconds(1);
+
+  Controller(MapStore& store, ReplicaHost& host, Clock& clock)
+      : store_(store), host_(host), clock_(clock) {}
+
+  // Makes at most one call to the store. Returns whether the next step should follow at once.
+  bool run_step(const RackView& view);
+  void handle_peer_map(const ShardMap& map);
+  // Sets `has_space` and `store_digest`.
+  void add_to_report(DeviceReport& report) const;
+
+ private:
+  struct PendingReplica {
+    ReplicaPlan plan;
+    ReplicaId replica = ReplicaId::none;
+    // Of the map that the last proposal with this replica replaces.
+    std::uint64_t base_version = 0;
+  };
+
+  [[nodiscard]] ShardMap plan_map(const RackView& view, const ShardMap& map);
+  void update_pending_replicas(const ShardMap& map, const std::vector<ReplicaPlan>& plans);
+  // `map` is the host's from before the call to the store. Returns whether it adopted a new one.
+  bool handle_result(const RackView& view, const ShardMap* map, const Result<StoredValue>& result);
+  // Returns the map that this device must write to an outdated store, if any.
+  [[nodiscard]] std::optional<ShardMap> find_seed_map(const RackView& view);
+
+  MapStore& store_;
+  ReplicaHost& host_;
+  Clock& clock_;
+  std::map<ShardId, PendingReplica> pending_replicas_;
+  // Since when some shard has had no tail.
+  std::optional<TimePoint> degradation_time_;
+  TimePoint next_poll_time_;
+  // The store's value while that is outdated.
+  std::optional<StoredValue> outdated_value_;
+  bool has_logged_store_error_ = false;
+  std::mutex peer_map_mutex_;
+  // Guarded by `peer_map_mutex_`.
+  bool accepts_peer_maps_ = true;
+  std::atomic<TimePoint> next_allocation_time_{};
+  std::atomic<std::uint64_t> store_digest_{0};
+};
+
+}  // namespace rackpool::device

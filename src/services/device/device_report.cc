@@ -1,0 +1,82 @@
+#include "services/device/device_report.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "core/base/errors.h"
+#include "core/base/hash.h"
+
+namespace rackpool::device {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, replica, term, is_copy_complete,
+                                   record_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdGeneration, number, founder_ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceReport, device, address_digest, process_id, pool_id,
+                                   map_version, has_adopted_map, replicas, saved_replicas,
+                                   has_space, silence_ms, store_digest, generation, has_etcd_member,
+                                   is_etcd_member_current)
+
+namespace {
+
+using nlohmann::json;
+
+const ReplicaReport* find_in(const std::vector<ReplicaReport>& replicas, ReplicaId replica) {
+  const auto found = std::ranges::find(replicas, replica, &ReplicaReport::replica);
+  return found == replicas.end() ? nullptr : &*found;
+}
+
+template <typename Byte, typename Range>
+std::vector<Byte> copy_bytes(const Range& range) {
+  const auto* const data = reinterpret_cast<const Byte*>(range.data());
+  return {data, data + range.size()};
+}
+
+}  // namespace
+
+const ReplicaReport* DeviceReport::find_replica(ReplicaId replica) const {
+  return find_in(replicas, replica);
+}
+
+const ReplicaReport* DeviceReport::find_saved_replica(ReplicaId replica) const {
+  return find_in(saved_replicas, replica);
+}
+
+std::vector<std::byte> encode_request(const ControlRequest& request) {
+  return copy_bytes<std::byte>(std::as_bytes(std::span(&request, 1)));
+}
+
+Result<ControlRequest> decode_request(Bytes bytes) {
+  ControlRequest request;
+  if (bytes.size() != sizeof request)
+    return make_error(ErrorCode::corrupt, concatenate("a control request has ", bytes.size(),
+                                                      " bytes instead of ", sizeof request));
+  std::memcpy(static_cast<void*>(&request), bytes.data(), sizeof request);
+  return request;
+}
+
+std::vector<std::byte> encode_response(const ControlResponse& response) {
+  json document{{"report", response.report}};
+  if (response.map)
+    document["map"] = json::binary(copy_bytes<std::uint8_t>(response.map->encode()));
+  return copy_bytes<std::byte>(json::to_cbor(document));
+}
+
+Result<ControlResponse> decode_response(Bytes bytes) try {
+  const json document = json::from_cbor(copy_bytes<std::uint8_t>(bytes));
+  ControlResponse response{document.at("report")};
+  if (document.contains("map")) {
+    RACKPOOL_ASSIGN(map, ShardMap::decode(std::as_bytes(std::span(document["map"].get_binary()))));
+    response.map = std::move(map);
+  }
+  return response;
+} catch (const json::exception& error) {
+  return make_error(ErrorCode::corrupt, concatenate("malformed device report: ", error.what()));
+}
+
+std::uint64_t compute_address_digest(const std::vector<std::string>& addresses) {
+  std::uint64_t digest = 0;
+  for (const std::string& address : addresses) digest = hash_text(address, digest);
+  return digest;
+}
+
+}  // namespace rackpool::device

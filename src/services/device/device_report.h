@@ -1,0 +1,83 @@
+// What a device tells the other devices, and the commands, about itself.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/fabric/shard/shard_map.h"
+
+namespace rackpool::device {
+
+struct ReplicaReport {
+  ShardId shard{};
+  ReplicaId replica = ReplicaId::none;
+  std::uint64_t term = 0;
+  // Of a running replica: whether the tail of `term` has the whole copy.
+  bool is_copy_complete = false;
+  // Of a saved replica: its last record in `term`.
+  std::uint64_t record_number = 0;
+};
+
+// One cluster of private etcd members. See etcd_supervisor.h.
+struct EtcdGeneration {
+  // A later generation has a higher number. 0 for none.
+  std::uint64_t number = 0;
+  // The `process_id` of each initial member, by device id.
+  std::vector<std::uint64_t> founder_ids;
+};
+
+struct DeviceReport {
+  DeviceId device{};
+  // Of the list of all devices' addresses.
+  std::uint64_t address_digest = 0;
+  // Random.
+  std::uint64_t process_id = 0;
+
+  // Of the adopted map, or else of the one that an earlier process saved, or else 0.
+  std::uint64_t pool_id = 0;
+  std::uint64_t map_version = 0;
+  bool has_adopted_map = false;
+  // Both lists are read after `map_version`. So if that map names a replica on this device that
+  // `replicas` lacks, then either the replica has ended for good, or a later map exists.
+  std::vector<ReplicaReport> replicas;
+  // The memory that earlier processes left.
+  std::vector<ReplicaReport> saved_replicas;
+  // False for a while after a failure to allocate a replica.
+  bool has_space = true;
+
+  // For how long each device has not responded to this one, by device id.
+  std::vector<std::uint32_t> silence_ms;
+
+  // Of the key and value that the last call to etcd returned, or 0 if it failed.
+  std::uint64_t store_digest = 0;
+  EtcdGeneration generation;
+  bool has_etcd_member = false;
+  // Whether that member has answered its last linearizable read, and so has caught up.
+  bool is_etcd_member_current = false;
+
+  [[nodiscard]] const ReplicaReport* find_replica(ReplicaId replica) const;
+  [[nodiscard]] const ReplicaReport* find_saved_replica(ReplicaId replica) const;
+};
+
+// A request changes nothing, so a node's credentials suffice for it.
+struct ControlRequest {
+  // The response has the device's adopted map, unless that is of this pool and no newer.
+  std::uint64_t pool_id = 0;
+  std::uint64_t map_version = 0;
+};
+
+struct ControlResponse {
+  DeviceReport report;
+  std::optional<ShardMap> map;
+};
+
+[[nodiscard]] std::vector<std::byte> encode_request(const ControlRequest& request);
+[[nodiscard]] std::vector<std::byte> encode_response(const ControlResponse& response);
+// Both fail with `corrupt`.
+[[nodiscard]] Result<ControlRequest> decode_request(Bytes bytes);
+[[nodiscard]] Result<ControlResponse> decode_response(Bytes bytes);
+
+[[nodiscard]] std::uint64_t compute_address_digest(const std::vector<std::string>& addresses);
+
+}  // namespace rackpool::device

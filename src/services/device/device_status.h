@@ -1,0 +1,48 @@
+// The state of a pool's devices, for commands and metrics. It needs neither etcd nor the pool.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rackpool/types.h"
+
+namespace rackpool::device {
+
+// Pools of fewer devices have one copy of each shard.
+inline constexpr std::uint32_t kMinReplicatedDeviceCount = 3;
+inline constexpr Duration kQueryTimeout = std::chrono::seconds(1);
+
+struct DeviceStatus {
+  std::string address;
+  // Whether the device has responded, and has the pool's map.
+  bool is_serving = false;
+  bool has_responded = false;
+  std::uint32_t replica_count = 0;
+  bool has_etcd_member = false;
+  bool reaches_etcd = false;
+
+  [[nodiscard]] const char* get_state_name() const { return is_serving ? "serving" : "failed"; }
+};
+
+struct DeviceSetStatus {
+  // By device id.
+  std::vector<DeviceStatus> devices;
+  // Whether every shard has a head, and each member runs on a device that has responded.
+  bool is_available = false;
+  // Whether, in addition, every shard has two complete copies.
+  bool is_redundant = false;
+  // Whether, in addition to `is_available`, the devices have nothing left to repair: the pool is
+  // redundant if it can be, etcd has all its members, and every serving device reaches it.
+  bool is_settled = false;
+  std::vector<std::uint32_t> lost_shards;
+};
+
+[[nodiscard]] bool is_device_responding(const std::string& address,
+                                        const std::filesystem::path& credentials_directory);
+
+// Asks all devices at once. Returns nullopt unless `location` names several devices.
+[[nodiscard]] std::optional<DeviceSetStatus> query_devices(const PoolLocation& location,
+                                                           Duration timeout = kQueryTimeout);
+
+}  // namespace rackpool::device

@@ -1,0 +1,39 @@
+// The shard map as one key in etcd.
+#pragma once
+
+#include "services/device/controller.h"
+#include "services/device/etcd_supervisor.h"
+
+namespace rackpool::device {
+
+struct EtcdMapStoreOptions {
+  EtcdCredentials credentials;
+  // Of the operator's cluster. If it is empty, the devices at `addresses` run private members.
+  std::vector<std::string> endpoints;
+  std::vector<DeviceAddress> addresses;
+  // Distinguishes the racks that share the operator's cluster.
+  std::uint64_t rack_digest = 0;
+};
+
+class EtcdMapStore final : public MapStore {
+ public:
+  explicit EtcdMapStore(EtcdMapStoreOptions options)
+      : options_(std::move(options)), client_(options_.credentials) {}
+
+  [[nodiscard]] Result<StoredValue> load_value(const RackView& view) override;
+  [[nodiscard]] Result<StoredValue> compare_and_swap(const RackView& view,
+                                                     const StoredValue& expected,
+                                                     const std::string& bytes) override;
+  // Every call fails during an injected cut. Thread-safe.
+  void set_cut(bool is_cut) { is_cut_.store(is_cut); }
+
+ private:
+  // Selects the client's endpoints, and returns the key.
+  [[nodiscard]] std::string prepare_call(const RackView& view);
+
+  const EtcdMapStoreOptions options_;
+  EtcdClient client_;
+  std::atomic<bool> is_cut_{false};
+};
+
+}  // namespace rackpool::device

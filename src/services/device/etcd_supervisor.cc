@@ -1,0 +1,281 @@
+#include "services/device/etcd_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "core/base/errors.h"
+
+namespace rackpool::device {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A device that restarts within this time replaces its own member.
+constexpr Duration kMemberFailureTimeout = std::chrono::seconds(1);
+constexpr Duration kJoinInterval = std::chrono::milliseconds(250);
+constexpr Duration kMemberCheckInterval = std::chrono::seconds(1);
+// For a cluster that has enough running members, but has not answered any device.
+constexpr Duration kQuorumTimeout = std::chrono::seconds(10);
+
+template <typename Predicate>
+std::size_t count_reports(const RackView& view, Predicate predicate) {
+  return std::ranges::count_if(view.reports, [&](const std::optional<DeviceReport>& report) {
+    return report && std::invoke(predicate, *report);
+  });
+}
+
+bool is_first_spare(const RackView& view) {
+  return count_reports(view, [&](const DeviceReport& report) {
+           return report.device < view.own_device && !report.has_etcd_member;
+         }) == 0;
+}
+
+std::vector<std::string> make_arguments(const EtcdSupervisorOptions& options,
+                                        const std::vector<std::string>& peer_urls,
+                                        const std::string& own_peer_url) {
+  std::string cluster;
+  std::string own_name;
+  for (std::size_t index = 0; index < peer_urls.size(); ++index) {
+    const std::string name = concatenate("member-", index);
+    cluster += concatenate(index == 0 ? "" : ",", name, "=", peer_urls[index]);
+    if (peer_urls[index] == own_peer_url) own_name = name;
+  }
+  std::vector<std::string> arguments{
+      options.program, "--name=" + own_name, "--initial-cluster=" + cluster,
+      "--data-dir=" + (options.directory / "data").native(),
+      "--listen-client-urls=" + options.listen_address.get_etcd_client_url(),
+      "--listen-peer-urls=" + options.listen_address.get_etcd_peer_url(),
+      "--advertise-client-urls=" +
+          options.addresses.at(to_integer(options.own_device)).get_etcd_client_url(),
+      "--initial-advertise-peer-urls=" + own_peer_url, "--pre-vote", "--heartbeat-interval=30",
+      "--election-timeout=300",
+      // No later process reads the data directory.
+      "--unsafe-no-fsync",
+      // The check refuses each change for 5 s after a member has connected.
+      "--strict-reconfig-check=false",
+      // A machine's source address need not be the one that it listens on.
+      "--experimental-peer-skip-client-san-verification", "--auto-compaction-mode=revision",
+      "--auto-compaction-retention=100", "--snapshot-count=10000", "--logger=zap",
+      "--log-level=error"};
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.insert(arguments.end(),
+                     {prefix + "client-cert-auth",
+                      prefix + "trusted-ca-file=" + options.credentials.authority_file.native(),
+                      prefix + "cert-file=" + options.credentials.identity_file.native(),
+                      prefix + "key-file=" + options.credentials.identity_file.native()});
+  }
+  return arguments;
+}
+
+// The member gets no variable of this process, since etcd reads ETCD_* and the proxy settings.
+Result<ChildProcess> spawn_member(const std::vector<std::string>& arguments,
+                                  const fs::path& log_path) {
+  const FileDescriptor log(
+      ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!log) return make_system_error(concatenate("cannot create ", log_path));
+  std::vector<char*> argument_vector;
+  argument_vector.reserve(arguments.size() + 1);
+  for (const std::string& argument : arguments)
+    argument_vector.push_back(const_cast<char*>(argument.c_str()));
+  argument_vector.push_back(nullptr);
+  std::string thread_limit = "GOMAXPROCS=2";
+  const std::array<char*, 2> environment{thread_limit.data(), nullptr};
+  return ChildProcess::fork([&] {
+    ::dup2(log.get(), STDOUT_FILENO);
+    ::dup2(log.get(), STDERR_FILENO);
+    ::close_range(kFirstInheritedDescriptor, ~0U, 0);
+    ::execve(argument_vector[0], argument_vector.data(), environment.data());
+  });
+}
+
+}  // namespace
+
+std::string DeviceAddress::get_etcd_client_url() const {
+  return concatenate("https://", host, ":", port + 1);
+}
+
+std::string DeviceAddress::get_etcd_peer_url() const {
+  return concatenate("https://", host, ":", port + 2);
+}
+
+std::vector<std::string> list_etcd_endpoints(const RackView& view,
+                                             const std::vector<DeviceAddress>& addresses) {
+  std::vector<std::string> endpoints;
+  const bool has_current_member = count_reports(view, &DeviceReport::is_etcd_member_current) != 0;
+  for (std::size_t step = 0; step < addresses.size(); ++step) {
+    const std::size_t device = (to_integer(view.own_device) + step) % addresses.size();
+    if (const auto& report = view.reports[device];
+        report && (has_current_member ? report->is_etcd_member_current : report->has_etcd_member) &&
+        report->generation.number == view.get_own_report().generation.number) {
+      endpoints.push_back(addresses[device].get_etcd_client_url());
+    }
+  }
+  return endpoints;
+}
+
+EtcdSupervisor::EtcdSupervisor(EtcdSupervisorOptions options, Clock& clock)
+    : options_(std::move(options)),
+      clock_(clock),
+      client_(options_.credentials),
+      own_client_(options_.credentials),
+      own_peer_url_(options_.addresses.at(to_integer(options_.own_device)).get_etcd_peer_url()),
+      progress_time_(clock.get_time()) {
+  own_client_.set_endpoints(
+      {options_.addresses.at(to_integer(options_.own_device)).get_etcd_client_url()});
+}
+
+void EtcdSupervisor::add_to_report(DeviceReport& report) const {
+  const std::lock_guard lock(mutex_);
+  report.generation = generation_;
+  report.has_etcd_member = static_cast<bool>(member_);
+  report.is_etcd_member_current = member_ && is_member_current_;
+}
+
+void EtcdSupervisor::set_paused(bool is_paused) {
+  const std::lock_guard lock(mutex_);
+  is_paused_ = is_paused;
+  if (member_) member_.send_signal(is_paused ? SIGSTOP : SIGCONT);
+}
+
+void EtcdSupervisor::stop_member() {
+  ChildProcess member;
+  const std::lock_guard lock(mutex_);
+  std::swap(member, member_);
+}
+
+Status EtcdSupervisor::start_member(const std::vector<std::string>& peer_urls, bool is_founder) {
+  std::error_code error;
+  fs::remove_all(options_.directory / "data", error);
+  if (error) {
+    return make_error(
+        ErrorCode::io_error,
+        concatenate("cannot remove ", options_.directory / "data", ": ", error.message()));
+  }
+  std::vector<std::string> arguments = make_arguments(options_, peer_urls, own_peer_url_);
+  arguments.push_back(concatenate("--initial-cluster-token=", generation_.number));
+  arguments.push_back(concatenate("--initial-cluster-state=", is_founder ? "new" : "existing"));
+  RACKPOOL_ASSIGN(member, spawn_member(arguments, options_.directory / "etcd.log"));
+  spdlog::info("started an etcd member of generation {:x}", generation_.number);
+  const std::lock_guard lock(mutex_);
+  member_ = std::move(member);
+  is_member_current_ = false;
+  member_time_ = clock_.get_time();
+  if (is_paused_) member_.send_signal(SIGSTOP);
+  return {};
+}
+
+// A process adopts each generation once, so a founder's member id runs once.
+void EtcdSupervisor::adopt_generation(const RackView& view, const EtcdGeneration& generation) {
+  stop_member();
+  {
+    const std::lock_guard lock(mutex_);
+    generation_ = generation;
+  }
+  progress_time_ = clock_.get_time();
+  if (std::ranges::count(generation.founder_ids, view.get_own_report().process_id) == 0) return;
+  std::vector<std::string> peer_urls;
+  for (std::size_t device = 0; device < generation.founder_ids.size(); ++device)
+    peer_urls.push_back(options_.addresses.at(device).get_etcd_peer_url());
+  if (const Status status = start_member(peer_urls, true); !status)
+    spdlog::error("cannot start etcd: {}", status.error().message);
+}
+
+void EtcdSupervisor::declare_generation_if_needed(const RackView& view) {
+  const TimePoint now = clock_.get_time();
+  if (count_reports(view, [](const DeviceReport& report) { return report.store_digest != 0; })) {
+    progress_time_ = now;
+    declaration_count_ = 0;
+    return;
+  }
+  if (!view.has_all_reports()) {
+    progress_time_ = now;
+    return;
+  }
+  const bool lacks_quorum =
+      declaration_count_ == 0 && count_reports(view, &DeviceReport::has_etcd_member) < 2;
+  if (!lacks_quorum &&
+      now - progress_time_ < kQuorumTimeout * std::clamp(declaration_count_, 1U, 6U)) {
+    return;
+  }
+  ++declaration_count_;
+  // The low half distinguishes the generations of two processes of device 0.
+  EtcdGeneration generation{((generation_.number >> 32) + 1) << 32 |
+                            get_system_runtime().get_random() >> 32};
+  for (std::size_t device = 0; device < std::min(kEtcdMemberCount, view.get_device_count());
+       ++device)
+    generation.founder_ids.push_back(view.reports[device]->process_id);
+  adopt_generation(view, generation);
+}
+
+const EtcdMember* EtcdSupervisor::find_failed_member(const RackView& view,
+                                                     const std::vector<EtcdMember>& members) const {
+  for (std::uint32_t device = 0; device < view.get_device_count(); ++device) {
+    const auto member = std::ranges::find(members, options_.addresses[device].get_etcd_peer_url(),
+                                          &EtcdMember::peer_url);
+    if (member != members.end() && view.get_silence(DeviceId{device}) >= kMemberFailureTimeout)
+      return &*member;
+  }
+  return nullptr;
+}
+
+Status EtcdSupervisor::join_cluster(const RackView& view) {
+  client_.set_endpoints(list_etcd_endpoints(view, options_.addresses));
+  RACKPOOL_ASSIGN(members, client_.list_members());
+  const auto own_member = std::ranges::find(members, own_peer_url_, &EtcdMember::peer_url);
+  if (own_member != members.end()) {
+    RACKPOOL_TRY(client_.remove_member(own_member->id));
+  } else if (!is_first_spare(view)) {
+    return {};
+  } else if (members.size() >= kEtcdMemberCount) {
+    const EtcdMember* const failed_member = find_failed_member(view, members);
+    if (failed_member == nullptr) return {};
+    RACKPOOL_TRY(client_.remove_member(failed_member->id));
+  }
+  RACKPOOL_ASSIGN(new_members, client_.add_member(own_peer_url_));
+  std::vector<std::string> peer_urls;
+  peer_urls.reserve(new_members.size());
+  for (const EtcdMember& member : new_members) peer_urls.push_back(member.peer_url);
+  return start_member(peer_urls, false);
+}
+
+// A member that was removed while it was starting or paused may never learn of that.
+void EtcdSupervisor::check_member(const RackView& view) {
+  const bool is_current = own_client_.load_value("/rackpool").has_value();
+  const TimePoint now = clock_.get_time();
+  next_check_time_ = now + (is_current ? kMemberCheckInterval : kHeartbeatInterval);
+  if (is_current || count_reports(view, [&](const DeviceReport& report) {
+                      return report.device != view.own_device && report.is_etcd_member_current;
+                    }) < 2) {
+    member_time_ = now;
+  }
+  if (now - member_time_ >= kQuorumTimeout) stop_member();
+  const std::lock_guard lock(mutex_);
+  is_member_current_ = is_current;
+}
+
+void EtcdSupervisor::run_step(const RackView& view) {
+  if (const std::lock_guard lock(mutex_); is_paused_) {
+    return;
+  } else if (member_ && member_.try_reap()) {
+    spdlog::warn("the etcd member has exited; see {}", (options_.directory / "etcd.log").native());
+    next_join_time_ = clock_.get_time() + kJoinInterval;
+  }
+  for (const std::optional<DeviceReport>& report : view.reports) {
+    if (report && report->generation.number > generation_.number)
+      return adopt_generation(view, report->generation);
+  }
+  if (view.own_device == DeviceId{0}) declare_generation_if_needed(view);
+  if (member_ && clock_.get_time() >= next_check_time_) check_member(view);
+  // Two running members are a quorum, and tell a cut device from a silent one.
+  if (member_ || view.get_own_report().store_digest == 0 || clock_.get_time() < next_join_time_ ||
+      count_reports(view, &DeviceReport::has_etcd_member) < 2) {
+    return;
+  }
+  if (const Status status = join_cluster(view); !status)
+    spdlog::warn("cannot join the etcd cluster: {}", status.error().message);
+  next_join_time_ = clock_.get_time() + kJoinInterval;
+}
+
+}  // namespace rackpool::device

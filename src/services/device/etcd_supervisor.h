@@ -1,0 +1,88 @@
+// Runs this device's share of three private etcd members.
+//
+// Invariants:
+// 1. A member starts empty, and under an id that has never run. So none votes from an old disk.
+// 2. While the cluster has a quorum, a device without a member replaces its own previous member, or
+//    that of a silent device.
+// 3. Otherwise device 0 declares a new generation, which needs a report of every device. Each
+//    generation has its own key, which the controller fills from the devices' own maps.
+#pragma once
+
+#include "services/device/etcd_client.h"
+#include "services/device/etcd_program.h"
+#include "services/device/failure_detector.h"
+#include "services/support/process.h"
+
+namespace rackpool::device {
+
+struct DeviceAddress {
+  // A name, an IPv4 address, or an IPv6 address in brackets.
+  std::string host;
+  std::uint16_t port = 0;
+
+  [[nodiscard]] std::string get_etcd_client_url() const;
+  [[nodiscard]] std::string get_etcd_peer_url() const;
+};
+
+// Returns the client URLs of the members that `view` has reports of, with this device's first.
+[[nodiscard]] std::vector<std::string> list_etcd_endpoints(
+    const RackView& view, const std::vector<DeviceAddress>& addresses);
+
+struct EtcdSupervisorOptions {
+  std::filesystem::path program;
+  // By device id.
+  std::vector<DeviceAddress> addresses;
+  DeviceId own_device{};
+  // Its host is an IP address.
+  DeviceAddress listen_address;
+  // For the member's data and log.
+  std::filesystem::path directory;
+  EtcdCredentials credentials;
+};
+
+// One thread calls `run_step`, and the member dies with that thread. The other methods are
+// thread-safe.
+class EtcdSupervisor {
+ public:
+  EtcdSupervisor(EtcdSupervisorOptions options, Clock& clock);
+
+  void run_step(const RackView& view);
+  // Sets `generation`, `has_etcd_member` and `is_etcd_member_current`.
+  void add_to_report(DeviceReport& report) const;
+  // Stops or continues the member, for an injected cut.
+  void set_paused(bool is_paused);
+
+ private:
+  void adopt_generation(const RackView& view, const EtcdGeneration& generation);
+  void declare_generation_if_needed(const RackView& view);
+  void check_member(const RackView& view);
+  [[nodiscard]] Status join_cluster(const RackView& view);
+  // Returns the member that this device should replace, if any.
+  [[nodiscard]] const EtcdMember* find_failed_member(const RackView& view,
+                                                     const std::vector<EtcdMember>& members) const;
+  [[nodiscard]] Status start_member(const std::vector<std::string>& peer_urls, bool is_founder);
+  void stop_member();
+
+  const EtcdSupervisorOptions options_;
+  Clock& clock_;
+  EtcdClient client_;
+  // It reaches only this device's member.
+  EtcdClient own_client_;
+  const std::string own_peer_url_;
+  TimePoint next_join_time_;
+  TimePoint next_check_time_;
+  // When the member last answered, was started, or had no quorum to answer with.
+  TimePoint member_time_;
+  // When a device last reached the store, or this one last declared a generation.
+  TimePoint progress_time_;
+  // Since a device last reached the store.
+  unsigned declaration_count_ = 0;
+  // Only the thread of `run_step` changes the first two.
+  mutable std::mutex mutex_;
+  EtcdGeneration generation_;
+  ChildProcess member_;
+  bool is_member_current_ = false;
+  bool is_paused_ = false;
+};
+
+}  // namespace rackpool::device

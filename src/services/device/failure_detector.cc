@@ -1,0 +1,119 @@
+#include "services/device/failure_detector.h"
+
+#include <algorithm>
+
+namespace rackpool::device {
+namespace {
+
+// Reports are up to two heartbeats old.
+constexpr Duration kReportedFailureTimeout = kFailureTimeout - 2 * kHeartbeatInterval;
+constexpr Duration kMaxSilence = std::chrono::hours(24);
+
+bool reports_silence(const RackView& view, std::size_t observer, std::size_t device,
+                     Duration timeout) {
+  const std::optional<DeviceReport>& report = view.reports[observer];
+  return report && std::chrono::milliseconds(report->silence_ms.at(device)) >= timeout;
+}
+
+bool is_silent_towards_all(const RackView& view, std::size_t device) {
+  if (!reports_silence(view, to_integer(view.own_device), device, kFailureTimeout)) return false;
+  for (std::size_t observer = 0; observer < view.reports.size(); ++observer) {
+    if (view.reports[observer] && !reports_silence(view, observer, device, kReportedFailureTimeout))
+      return false;
+  }
+  return true;
+}
+
+// Excludes the device with the most failed links. Of two such devices, the one with fewer replicas
+// is cheaper to exclude, and may be one that has just returned. False if no link has failed.
+bool exclude_worst_device(const RackView& view, const std::vector<std::size_t>& member_counts,
+                          std::vector<bool>& is_live) {
+  std::tuple<std::size_t, std::ptrdiff_t, std::size_t> worst{};
+  for (std::size_t device = 0; device < is_live.size(); ++device) {
+    std::size_t failed_link_count = 0;
+    for (std::size_t peer = 0; is_live[device] && peer < is_live.size(); ++peer) {
+      failed_link_count +=
+          is_live[peer] && (reports_silence(view, device, peer, kLinkFailureTimeout) ||
+                            reports_silence(view, peer, device, kLinkFailureTimeout));
+    }
+    worst = std::max(
+        worst, {failed_link_count, -static_cast<std::ptrdiff_t>(member_counts[device]), device});
+  }
+  if (std::get<0>(worst) == 0) return false;
+  is_live[std::get<2>(worst)] = false;
+  return true;
+}
+
+}  // namespace
+
+std::vector<std::size_t> count_members(const ShardMap& map) {
+  std::vector<std::size_t> member_counts(map.device_count);
+  for (const ReplicaChain& chain : map.chains) {
+    for (const ChainMember& member : {chain.head, chain.tail}) {
+      if (member.exists() && !chain.is_lost) ++member_counts.at(to_integer(member.device));
+    }
+  }
+  return member_counts;
+}
+
+bool RackView::has_all_reports() const {
+  return std::ranges::all_of(reports, [](const auto& report) { return report.has_value(); });
+}
+
+std::optional<std::vector<bool>> select_live_devices(const RackView& view, const ShardMap& map) {
+  std::vector<bool> is_live(view.reports.size());
+  for (std::size_t device = 0; device < is_live.size(); ++device)
+    is_live[device] = !is_silent_towards_all(view, device);
+  const std::vector<std::size_t> member_counts = count_members(map);
+  while (exclude_worst_device(view, member_counts, is_live)) {
+  }
+  std::size_t voter_count = 0;
+  for (std::size_t device = 0; device < is_live.size(); ++device)
+    voter_count += is_live[device] || member_counts[device] != 0;
+  const std::size_t live_count = std::ranges::count(is_live, true);
+  if (!is_live[to_integer(view.own_device)] || 2 * live_count <= voter_count) return std::nullopt;
+  return is_live;
+}
+
+FailureDetector::FailureDetector(DeviceId own_device, std::uint32_t device_count, Clock& clock)
+    : own_device_(own_device),
+      clock_(clock),
+      last_count_time_(clock.get_time()),
+      peers_(device_count) {}
+
+void FailureDetector::count_elapsed_time() {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = clock_.get_time();
+  const Duration step = std::min<Duration>(now - last_count_time_, kHeartbeatInterval * 3 / 2);
+  last_count_time_ = now;
+  for (Peer& peer : peers_) peer.silence = std::min(peer.silence + step, kMaxSilence);
+  peers_[to_integer(own_device_)].silence = {};
+}
+
+void FailureDetector::record_response(DeviceReport report) {
+  const std::lock_guard lock(mutex_);
+  Peer& peer = peers_.at(to_integer(report.device));
+  peer = {{}, std::move(report)};
+}
+
+std::vector<std::uint32_t> FailureDetector::list_silence_ms() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::uint32_t> silence_ms;
+  silence_ms.reserve(peers_.size());
+  for (const Peer& peer : peers_) silence_ms.push_back(peer.silence / std::chrono::milliseconds(1));
+  return silence_ms;
+}
+
+RackView FailureDetector::get_view(DeviceReport own_report) const {
+  RackView view{own_device_};
+  const std::lock_guard lock(mutex_);
+  own_report.silence_ms.clear();
+  for (const Peer& peer : peers_) {
+    view.reports.push_back(peer.silence < kFailureTimeout ? peer.report : std::nullopt);
+    own_report.silence_ms.push_back(peer.silence / std::chrono::milliseconds(1));
+  }
+  view.reports[to_integer(own_device_)] = std::move(own_report);
+  return view;
+}
+
+}  // namespace rackpool::device

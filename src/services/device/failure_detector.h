@@ -1,0 +1,69 @@
+// Decides which devices count as failed. A wrong decision costs a copy of their shards, and never
+// a value.
+#pragma once
+
+#include "services/device/device_report.h"
+#include "services/support/clock.h"
+
+namespace rackpool::device {
+
+inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(50);
+// A device has failed once it has been silent towards all others for this long.
+inline constexpr Duration kFailureTimeout = std::chrono::milliseconds(400);
+// If only the link between two devices is silent for this long, one of them counts as failed.
+inline constexpr Duration kLinkFailureTimeout = std::chrono::milliseconds(700);
+
+// What one device knows of all devices. Each vector is indexed by device id.
+struct RackView {
+  DeviceId own_device{};
+  // The latest report of each device that responded within kFailureTimeout, and this device's own.
+  std::vector<std::optional<DeviceReport>> reports;
+
+  [[nodiscard]] std::uint32_t get_device_count() const { return reports.size(); }
+  [[nodiscard]] const std::optional<DeviceReport>& get_report(DeviceId device) const {
+    return reports.at(to_integer(device));
+  }
+  [[nodiscard]] const DeviceReport& get_own_report() const { return *get_report(own_device); }
+  [[nodiscard]] Duration get_silence(DeviceId device) const {
+    return std::chrono::milliseconds(get_own_report().silence_ms.at(to_integer(device)));
+  }
+  [[nodiscard]] bool has_all_reports() const;
+};
+
+// Returns the number of replicas that `map` has on each device.
+[[nodiscard]] std::vector<std::size_t> count_members(const ShardMap& map);
+
+// Returns, by device id, which devices have not failed. All of them reach each other, and devices
+// with the same reports get the same result. Returns nullopt unless they include `view.own_device`
+// and are a majority of themselves and the devices that `map` uses.
+[[nodiscard]] std::optional<std::vector<bool>> select_live_devices(const RackView& view,
+                                                                   const ShardMap& map);
+
+// Thread-safe.
+class FailureDetector {
+ public:
+  FailureDetector(DeviceId own_device, std::uint32_t device_count, Clock& clock);
+
+  // To be called every kHeartbeatInterval. Time during which this process did not run counts
+  // against no device.
+  void count_elapsed_time();
+  // `report` is a response, so the link to its device works in both directions.
+  void record_response(DeviceReport report);
+
+  [[nodiscard]] std::vector<std::uint32_t> list_silence_ms() const;
+  [[nodiscard]] RackView get_view(DeviceReport own_report) const;
+
+ private:
+  struct Peer {
+    Duration silence{};
+    std::optional<DeviceReport> report;
+  };
+
+  const DeviceId own_device_;
+  Clock& clock_;
+  mutable std::mutex mutex_;
+  TimePoint last_count_time_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace rackpool::device

@@ -1,0 +1,159 @@
+#include "services/device/map_planner.h"
+
+#include <algorithm>
+
+#include "services/device/device_status.h"
+
+namespace rackpool::device {
+namespace {
+
+// If both members fail at about the same time, neither is removed, so that the memory of either can
+// restore the shard.
+constexpr Duration kMaxSurvivorSilence = 3 * kHeartbeatInterval;
+
+}  // namespace
+
+const DeviceReport* MapPlanner::find_current_report(DeviceId device) const {
+  const std::optional<DeviceReport>& report = view_.get_report(device);
+  const bool is_current = report && report->has_adopted_map &&
+                          report->pool_id == map_.geometry.pool_id &&
+                          report->map_version == map_.version;
+  return is_current ? &*report : nullptr;
+}
+
+bool MapPlanner::is_running(const ChainMember& member) const {
+  const std::optional<DeviceReport>& report = view_.get_report(member.device);
+  return member.exists() && is_live_[to_integer(member.device)] && report &&
+         report->find_replica(member.replica) != nullptr &&
+         view_.get_silence(member.device) <= kMaxSurvivorSilence;
+}
+
+bool MapPlanner::has_ended(const ChainMember& member) const {
+  const DeviceReport* const report = find_current_report(member.device);
+  return report != nullptr && report->find_replica(member.replica) == nullptr;
+}
+
+// A member can restart within kMaxSurvivorSilence, so only the survivor itself then knows that it
+// has outlived that member.
+bool MapPlanner::should_remove(const ChainMember& member, const ChainMember& survivor) const {
+  return member.exists() && is_running(survivor) &&
+         (!is_live_[to_integer(member.device)] ||
+          (has_ended(member) && survivor.device == view_.own_device));
+}
+
+bool MapPlanner::have_complete_members_ended(const ReplicaChain& chain) const {
+  return chain.term != 0 && has_ended(chain.head) &&
+         (!chain.is_tail_complete || has_ended(chain.tail));
+}
+
+// Each member's memory has every acknowledged change unless it was replaced with an older copy,
+// which the other member's position then exceeds.
+std::optional<ChainMember> MapPlanner::find_restorable_member(const ReplicaChain& chain) const {
+  std::optional<ChainMember> best_member;
+  std::pair<std::uint64_t, std::uint64_t> best_position;
+  for (const ChainMember& member : {chain.head, chain.tail}) {
+    if (!chain.is_complete_member(member.replica)) continue;
+    const ReplicaReport* const saved =
+        find_current_report(member.device)->find_saved_replica(member.replica);
+    if (saved == nullptr) continue;
+    if (const std::pair position(saved->term, saved->record_number);
+        !best_member || position > best_position) {
+      best_member = member;
+      best_position = position;
+    }
+  }
+  return best_member;
+}
+
+ShardMap MapPlanner::apply_observations() const {
+  ShardMap next = map_;
+  for (std::uint32_t index = 0; index < map_.get_shard_count(); ++index) {
+    const ShardId shard{index};
+    const ReplicaChain& chain = map_.get_chain(shard);
+    if (chain.term == 0 || chain.is_lost) continue;
+    const auto reports_copy = [&](const ChainMember& member) {
+      if (!is_running(member)) return false;
+      const ReplicaReport& replica = *view_.get_report(member.device)->find_replica(member.replica);
+      return replica.term == chain.term && replica.is_copy_complete;
+    };
+    if (chain.tail.exists() && !chain.is_tail_complete &&
+        (reports_copy(chain.head) || reports_copy(chain.tail))) {
+      std::ignore = next.complete_tail(shard, chain.term);
+    } else if (should_remove(chain.tail, chain.head)) {
+      std::ignore = next.remove_member(shard, chain.tail.replica);
+    } else if (chain.is_tail_complete && should_remove(chain.head, chain.tail)) {
+      std::ignore = next.remove_member(shard, chain.head.replica);
+    } else if (have_complete_members_ended(chain) && !find_restorable_member(chain)) {
+      std::ignore = next.mark_lost(shard);
+    }
+  }
+  return next;
+}
+
+std::optional<DeviceId> MapPlanner::select_tail_device(
+    ShardId shard, const std::vector<std::size_t>& member_counts, bool uses_any_device) const {
+  const DeviceId head_device = map_.get_chain(shard).head.device;
+  const auto is_eligible = [&](DeviceId device) {
+    const std::optional<DeviceReport>& report = view_.get_report(device);
+    return device != head_device && is_live_[to_integer(device)] && report && report->has_space;
+  };
+  for (const DeviceId device : map_.get_preferred_devices(shard)) {
+    if (is_eligible(device)) return device;
+  }
+  std::optional<DeviceId> best_device;
+  for (std::uint32_t step = 1; uses_any_device && step < map_.device_count; ++step) {
+    const DeviceId device{(to_integer(head_device) + step) % map_.device_count};
+    if (is_eligible(device) && (!best_device || member_counts[to_integer(device)] <
+                                                    member_counts[to_integer(*best_device)])) {
+      best_device = device;
+    }
+  }
+  return best_device;
+}
+
+std::vector<ReplicaPlan> MapPlanner::plan_replicas(bool uses_any_device) const {
+  std::vector<ReplicaPlan> plans;
+  std::vector<std::size_t> member_counts = count_members(map_);
+  for (std::uint32_t index = 0; index < map_.get_shard_count(); ++index) {
+    const ShardId shard{index};
+    const ReplicaChain& chain = map_.get_chain(shard);
+    if (chain.term == 0) {
+      if (map_.get_preferred_devices(shard)[0] == view_.own_device)
+        plans.push_back({shard, ReplicaPlan::Role::first_head});
+    } else if (have_complete_members_ended(chain)) {
+      if (const auto member = find_restorable_member(chain);
+          member && member->device == view_.own_device) {
+        plans.push_back({shard, ReplicaPlan::Role::restored_head, member->replica});
+      }
+    } else if (map_.device_count >= kMinReplicatedDeviceCount && !chain.tail.exists() &&
+               is_running(chain.head)) {
+      const std::optional<DeviceId> device =
+          select_tail_device(shard, member_counts, uses_any_device);
+      if (device) ++member_counts[to_integer(*device)];
+      if (device == view_.own_device) plans.push_back({shard, ReplicaPlan::Role::tail});
+    }
+  }
+  return plans;
+}
+
+// A device with an old disk may have a map of an earlier pool, whose versions are unrelated.
+std::optional<DeviceId> select_newest_map(const RackView& view) {
+  std::optional<DeviceId> best_device;
+  std::tuple<std::size_t, std::size_t, std::uint64_t> best_rank;
+  for (const std::optional<DeviceReport>& report : view.reports) {
+    if (report->pool_id == 0) continue;
+    std::size_t adopter_count = 0;
+    std::size_t holder_count = 0;
+    for (const std::optional<DeviceReport>& other : view.reports) {
+      holder_count += other->pool_id == report->pool_id;
+      adopter_count += other->pool_id == report->pool_id && other->has_adopted_map;
+    }
+    if (const std::tuple rank(adopter_count, holder_count, report->map_version); rank > best_rank) {
+      best_device = report->device;
+      best_rank = rank;
+    }
+  }
+  return best_device;
+}
+
+}  // namespace rackpool::device

@@ -1,0 +1,57 @@
+// The policy of a device's controller: which transitions of the shard map it proposes. Every device
+// plans by itself, and a compare-and-swap decides between them. A device proposes a new replica
+// only for itself, so devices send each other no commands.
+#pragma once
+
+#include "services/device/failure_detector.h"
+
+namespace rackpool::device {
+
+// A replica that the planning device should add.
+struct ReplicaPlan {
+  enum class Role { first_head, restored_head, tail };
+
+  ShardId shard{};
+  Role role{};
+  // The saved replica of a restored head.
+  ReplicaId previous = ReplicaId::none;
+
+  friend bool operator==(const ReplicaPlan&, const ReplicaPlan&) = default;
+};
+
+// It refers to its arguments. `map` is the device's adopted map, and `is_live` is the result of
+// select_live_devices.
+class MapPlanner {
+ public:
+  MapPlanner(const RackView& view, const ShardMap& map, const std::vector<bool>& is_live)
+      : view_(view), map_(map), is_live_(is_live) {}
+
+  // Returns the map after each transition that needs no new replica: failovers, completed copies
+  // and lost shards.
+  [[nodiscard]] ShardMap apply_observations() const;
+  // Without `uses_any_device`, a shard's second copy goes only to one of its preferred devices.
+  [[nodiscard]] std::vector<ReplicaPlan> plan_replicas(bool uses_any_device) const;
+
+ private:
+  // The report of a device that has adopted exactly `map_`, or null.
+  [[nodiscard]] const DeviceReport* find_current_report(DeviceId device) const;
+  [[nodiscard]] bool is_running(const ChainMember& member) const;
+  // A proof, unlike a silence.
+  [[nodiscard]] bool has_ended(const ChainMember& member) const;
+  [[nodiscard]] bool should_remove(const ChainMember& member, const ChainMember& survivor) const;
+  [[nodiscard]] bool have_complete_members_ended(const ReplicaChain& chain) const;
+  // Returns the complete member whose saved memory is the most recent.
+  [[nodiscard]] std::optional<ChainMember> find_restorable_member(const ReplicaChain& chain) const;
+  [[nodiscard]] std::optional<DeviceId> select_tail_device(
+      ShardId shard, const std::vector<std::size_t>& member_counts, bool uses_any_device) const;
+
+  const RackView& view_;
+  const ShardMap& map_;
+  const std::vector<bool>& is_live_;
+};
+
+// Returns the device whose map an empty or outdated store must receive, or nullopt if no device has
+// one. Every device has a report in `view`.
+[[nodiscard]] std::optional<DeviceId> select_newest_map(const RackView& view);
+
+}  // namespace rackpool::device

@@ -1,0 +1,248 @@
+#include "services/device/replica_files.h"
+
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <set>
+
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
+#include "core/base/units.h"
+#include "core/layout/layout.h"
+#include "services/support/file_replacement.h"
+#include "services/support/files.h"
+
+namespace rackpool::device {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kMapName = "map";
+constexpr std::string_view kReplicaPrefix = "replica-";
+constexpr std::uint64_t kPageBytes = 4096;
+// "RPREPL01"
+constexpr std::uint64_t kReplicaMagic = 0x31304c5045525052;
+
+// The first page of a replica's file. The pool's address space follows it.
+struct ReplicaHeader {
+  std::uint64_t magic = kReplicaMagic;
+  std::uint64_t pool_id = 0;
+  std::uint64_t shard = 0;
+  // Rises with each change, so that the process notices if an older copy overwrites the file.
+  std::uint64_t change_count = 0;
+  // The position of the last change. `record_number` is stored first, so a crash between the two
+  // stores leaves a lower position.
+  std::uint64_t term = 0;
+  std::uint64_t record_number = 0;
+};
+
+std::uint64_t get_file_bytes(const ShardMap& map) {
+  return kPageBytes + round_up(to_integer(map.geometry.get_end_offset()), kPageBytes);
+}
+
+class MappedReplica final : public shard::ReplicaMemory {
+ public:
+  MappedReplica(void* address, std::size_t size)
+      : header_(*static_cast<ReplicaHeader*>(address)),
+        size_(size),
+        change_count_(header_.change_count) {}
+  ~MappedReplica() override { ::munmap(&header_, size_); }
+
+  std::byte* get_address() override { return reinterpret_cast<std::byte*>(&header_) + kPageBytes; }
+
+  bool record_progress(std::uint64_t term, std::uint64_t record_number) override {
+    if (!is_intact()) return false;
+    std::atomic_ref(header_.record_number).store(record_number, std::memory_order_release);
+    std::atomic_ref(header_.term).store(term, std::memory_order_release);
+    std::uint64_t count = change_count_.load(std::memory_order_relaxed);
+    if (!std::atomic_ref(header_.change_count).compare_exchange_strong(count, count + 1))
+      return false;
+    change_count_.store(count + 1, std::memory_order_release);
+    return true;
+  }
+
+  [[nodiscard]] bool is_intact() const override {
+    const std::uint64_t expected_count = change_count_.load();
+    return std::atomic_ref(header_.change_count).load() >= expected_count;
+  }
+
+ private:
+  ReplicaHeader& header_;
+  const std::size_t size_;
+  std::atomic<std::uint64_t> change_count_;
+};
+
+Status allocate_range(int descriptor, std::uint64_t begin, std::uint64_t end) {
+  if (TEMP_FAILURE_RETRY(::fallocate(descriptor, 0, static_cast<off_t>(begin),
+                                     static_cast<off_t>(end - begin))) == 0) {
+    return {};
+  }
+  if (errno == ENOSPC || errno == ENOMEM)
+    return make_error(ErrorCode::full, "the device has too little free memory");
+  return make_system_error("cannot allocate a replica");
+}
+
+// The ranges of the segment tables are smaller than a page.
+Result<std::unique_ptr<shard::ReplicaMemory>> map_replica(const FileDescriptor& file,
+                                                          const ShardMap& map, ShardId shard) {
+  std::uint64_t begin = 0;
+  std::uint64_t end = kPageBytes;
+  for (const PoolRange& range : map.list_ranges(shard)) {
+    const std::uint64_t position = kPageBytes + to_integer(range.offset);
+    if (position / kPageBytes * kPageBytes > end) {
+      RACKPOOL_TRY(allocate_range(file.get(), begin, end));
+      begin = position;
+    }
+    end = round_up(position + range.size, kPageBytes);
+  }
+  RACKPOOL_TRY(allocate_range(file.get(), begin, end));
+  const std::size_t size = get_file_bytes(map);
+  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (address == MAP_FAILED) return make_system_error("cannot map a replica");
+  return std::make_unique<MappedReplica>(address, size);
+}
+
+std::vector<fs::path> list_replica_paths(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    if (entry.path().filename().native().starts_with(kReplicaPrefix)) paths.push_back(entry.path());
+  }
+  return paths;
+}
+
+// Keeps the holes.
+Status copy_sparse_file(const fs::path& source_path, const fs::path& destination_path) {
+  const FileDescriptor source(::open(source_path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor destination(
+      ::open(destination_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  bool is_copied = source && destination &&
+                   ::ftruncate(destination.get(), ::lseek(source.get(), 0, SEEK_END)) == 0;
+  for (off_t begin = 0; is_copied;) {
+    if ((begin = ::lseek(source.get(), begin, SEEK_DATA)) < 0) {
+      is_copied = errno == ENXIO;
+      break;
+    }
+    const off_t end = ::lseek(source.get(), begin, SEEK_HOLE);
+    is_copied = ::lseek(destination.get(), begin, SEEK_SET) == begin &&
+                ::sendfile(destination.get(), source.get(), &begin, end - begin) > 0;
+  }
+  if (is_copied && ::fsync(destination.get()) == 0) return {};
+  return make_system_error(concatenate("cannot copy ", source_path, " to ", destination_path));
+}
+
+// The map comes last, so a directory that has one is complete.
+Status copy_directory(const fs::path& source, const fs::path& destination) {
+  RACKPOOL_TRY(remove_replica_directory(destination));
+  RACKPOOL_TRY(daemon::create_private_directory(destination));
+  for (const fs::path& path : list_replica_paths(source))
+    RACKPOOL_TRY(copy_sparse_file(path, destination / path.filename()));
+  RACKPOOL_TRY(sync_file(destination));
+  RACKPOOL_ASSIGN(map_bytes, daemon::read_file(source / kMapName));
+  RACKPOOL_TRY(replace_file(destination / kMapName, map_bytes, Durability::power_loss));
+  return sync_file(destination.parent_path());
+}
+
+}  // namespace
+
+fs::path ReplicaFiles::get_path(ShardId shard, ReplicaId replica) const {
+  return directory_ / concatenate(kReplicaPrefix, to_integer(shard), "-", to_integer(replica));
+}
+
+std::optional<ShardMap> ReplicaFiles::load_map() const {
+  Result<ShardMap> map =
+      ShardMap::decode(to_bytes(daemon::read_file(directory_ / kMapName).value_or("")));
+  return map ? std::optional(std::move(*map)) : std::nullopt;
+}
+
+Status ReplicaFiles::save_map(const ShardMap& map) const {
+  const std::vector<std::byte> bytes = map.encode();
+  return update_file(directory_ / kMapName,
+                     {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+std::vector<ReplicaReport> ReplicaFiles::list_replicas(const ShardMap& map) const {
+  std::vector<ReplicaReport> replicas;
+  for (const fs::path& path : list_replica_paths(directory_)) {
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const Result<std::uint64_t> id =
+        parse_integer<std::uint64_t>(path.native().substr(path.native().rfind('-') + 1));
+    ReplicaHeader header;
+    if (id && ::read(file.get(), &header, sizeof header) == sizeof header &&
+        header.magic == kReplicaMagic && header.pool_id == map.geometry.pool_id &&
+        header.shard < map.get_shard_count() &&
+        ::lseek(file.get(), 0, SEEK_END) == static_cast<off_t>(get_file_bytes(map))) {
+      replicas.push_back({.shard = ShardId{static_cast<std::uint32_t>(header.shard)},
+                          .replica = ReplicaId{*id},
+                          .term = header.term,
+                          .record_number = header.record_number});
+    }
+  }
+  return replicas;
+}
+
+Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
+    const ShardMap& map, ShardId shard, ReplicaId replica) const {
+  const fs::path path = get_path(shard, replica);
+  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const ReplicaHeader header{.pool_id = map.geometry.pool_id, .shard = to_integer(shard)};
+  if (!file || ::write(file.get(), &header, sizeof header) != sizeof header ||
+      ::ftruncate(file.get(), static_cast<off_t>(get_file_bytes(map))) != 0) {
+    return make_system_error(concatenate("cannot create ", path));
+  }
+  return map_replica(file, map, shard);
+}
+
+Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::restore_replica(
+    const ShardMap& map, ShardId shard, ReplicaId previous, ReplicaId replica) const {
+  const fs::path path = get_path(shard, replica);
+  if (::link(get_path(shard, previous).c_str(), path.c_str()) != 0)
+    return make_system_error(concatenate("cannot create ", path));
+  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) return make_system_error(concatenate("cannot open ", path));
+  return map_replica(file, map, shard);
+}
+
+void ReplicaFiles::remove_replicas_except(const std::vector<ReplicaReport>& kept_replicas) const {
+  std::set<fs::path> kept_paths;
+  for (const ReplicaReport& kept : kept_replicas)
+    kept_paths.insert(get_path(kept.shard, kept.replica));
+  for (const fs::path& path : list_replica_paths(directory_)) {
+    if (!kept_paths.contains(path)) ::unlink(path.c_str());
+  }
+}
+
+Status ReplicaFiles::save_snapshot(const fs::path& snapshot_directory) const {
+  if (!load_map()) return {};
+  Status status = copy_directory(directory_, snapshot_directory);
+  if (!status) std::ignore = remove_replica_directory(snapshot_directory);
+  return status;
+}
+
+Status ReplicaFiles::consume_snapshot(const fs::path& snapshot_directory) const {
+  if (!load_map() && ReplicaFiles(snapshot_directory).load_map())
+    RACKPOOL_TRY(copy_directory(snapshot_directory, directory_));
+  RACKPOOL_TRY(daemon::create_private_directory(directory_));
+  return remove_replica_directory(snapshot_directory);
+}
+
+Status remove_replica_directory(const fs::path& directory) {
+  if (::unlink((directory / kMapName).c_str()) == 0) RACKPOOL_TRY(sync_file(directory));
+  std::error_code error;
+  fs::remove_all(directory, error);
+  if (!error) return {};
+  return make_error(ErrorCode::io_error,
+                    concatenate("cannot remove ", directory, ": ", error.message()));
+}
+
+std::optional<SavedPool> load_saved_pool(const fs::path& directory) {
+  const std::optional<ShardMap> map = ReplicaFiles(directory).load_map();
+  if (!map) return std::nullopt;
+  const Result<Layout> layout = Layout::parse(map->geometry);
+  if (!layout) return std::nullopt;
+  return SavedPool{layout->get_options(), map->device_count};
+}
+
+}  // namespace rackpool::device

@@ -1,0 +1,55 @@
+// A device's memory: a directory on a tmpfs, with the latest adopted map and one sparse file for
+// each replica. It outlives the device's process, and a snapshot of it outlives a reboot.
+#pragma once
+
+#include <filesystem>
+
+#include "core/fabric/shard/shard_server.h"
+#include "rackpool/pool.h"
+#include "services/device/device_report.h"
+
+namespace rackpool::device {
+
+// For one thread at a time, except that `save_map` may overlap the other methods.
+class ReplicaFiles {
+ public:
+  explicit ReplicaFiles(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  // Returns nullopt if there is none, or if it is damaged.
+  [[nodiscard]] std::optional<ShardMap> load_map() const;
+  [[nodiscard]] Status save_map(const ShardMap& map) const;
+
+  // Returns the undamaged replicas of the pool of `map`, with their positions.
+  [[nodiscard]] std::vector<ReplicaReport> list_replicas(const ShardMap& map) const;
+  // Returns zeroed and allocated memory. Fails with `full` if it does not fit.
+  [[nodiscard]] Result<std::unique_ptr<shard::ReplicaMemory>> create_replica(
+      const ShardMap& map, ShardId shard, ReplicaId replica) const;
+  // Gives the memory of `previous` the further id `replica`.
+  [[nodiscard]] Result<std::unique_ptr<shard::ReplicaMemory>> restore_replica(
+      const ShardMap& map, ShardId shard, ReplicaId previous, ReplicaId replica) const;
+  void remove_replicas_except(const std::vector<ReplicaReport>& kept_replicas) const;
+
+  // Durably copies the directory, which no process uses, unless it has no map.
+  [[nodiscard]] Status save_snapshot(const std::filesystem::path& snapshot_directory) const;
+  // Fills a directory without a map from the snapshot, if there is one. Then it durably deletes the
+  // snapshot, which the next change would outdate.
+  [[nodiscard]] Status consume_snapshot(const std::filesystem::path& snapshot_directory) const;
+
+ private:
+  [[nodiscard]] std::filesystem::path get_path(ShardId shard, ReplicaId replica) const;
+
+  std::filesystem::path directory_;
+};
+
+// Deletes a device's memory or snapshot, which then counts as missing even after a crash.
+[[nodiscard]] Status remove_replica_directory(const std::filesystem::path& directory);
+
+struct SavedPool {
+  PoolOptions options;
+  std::uint32_t device_count = 0;
+};
+
+// Returns the pool of a device's memory or snapshot, if that has a map.
+[[nodiscard]] std::optional<SavedPool> load_saved_pool(const std::filesystem::path& directory);
+
+}  // namespace rackpool::device

@@ -1,0 +1,135 @@
+#include "services/device/shard_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/base/errors.h"
+#include "core/pool/creation/shard_plan.h"
+
+namespace rackpool::device {
+namespace {
+
+std::string describe_chain(const ReplicaChain& chain) {
+  if (chain.is_lost) return "lost";
+  std::string text = fmt::format("head on device {}", to_integer(chain.head.device));
+  if (!chain.tail.exists()) return text + ", no tail";
+  return text + fmt::format(", {} tail on device {}",
+                            chain.is_tail_complete ? "complete" : "incomplete",
+                            to_integer(chain.tail.device));
+}
+
+void log_changes(const ShardMap* previous, const ShardMap& map) {
+  for (std::uint32_t index = 0; index < map.get_shard_count(); ++index) {
+    const ReplicaChain& chain = map.chains[index];
+    if (chain.term == 0 || (previous != nullptr && previous->chains[index] == chain)) continue;
+    spdlog::log(chain.is_lost ? spdlog::level::err : spdlog::level::info,
+                "map {}: shard {}, term {}: {}", map.version, index, chain.term,
+                describe_chain(chain));
+  }
+}
+
+}  // namespace
+
+ShardHost::ShardHost(ShardHostOptions options)
+    : options_(std::move(options)), files_(options_.memory_directory) {
+  if (std::optional<ShardMap> map = files_.load_map()) {
+    saved_map_ = std::make_shared<const ShardMap>(std::move(*map));
+    state_ = {.map = saved_map_, .saved_replicas = files_.list_replicas(*saved_map_)};
+  }
+}
+
+ShardHost::State ShardHost::get_state() const {
+  const std::lock_guard lock(state_mutex_);
+  return state_;
+}
+
+std::shared_ptr<const ShardMap> ShardHost::get_map() const { return get_state().map; }
+
+// A proposal of the earlier process can take effect until the saved map has been replaced.
+bool ShardHost::may_be_named(const ShardMap& map, const ReplicaReport& saved) const {
+  return map.geometry.pool_id == saved_map_->geometry.pool_id &&
+         (map.version == saved_map_->version ||
+          map.get_chain(saved.shard).is_complete_member(saved.replica));
+}
+
+void ShardHost::adopt_map(const ShardMap& map) {
+  const std::lock_guard adoption_lock(adoption_mutex_);
+  State state = get_state();
+  const bool is_adopted = state.server != nullptr;
+  const bool is_same_pool = state.map && state.map->geometry.pool_id == map.geometry.pool_id;
+  if (is_replaced_ || (is_same_pool && map.version < state.map->version + (is_adopted ? 1 : 0)))
+    return;
+  if (const Status status = files_.save_map(map); !status)
+    spdlog::error("cannot save the shard map: {}", status.error().message);
+  if (is_adopted && !is_same_pool) {
+    spdlog::warn("every shard of the pool is lost with its values; starting an empty pool");
+    is_replaced_ = true;
+    return options_.on_pool_replaced();
+  }
+  if (!is_adopted) state.server = &options_.start_server(map);
+  state.server->adopt_map(map);
+  log_changes(is_adopted ? state.map.get() : nullptr, map);
+  state.map = std::make_shared<const ShardMap>(map);
+  std::erase_if(state.saved_replicas,
+                [&](const ReplicaReport& saved) { return !may_be_named(map, saved); });
+  const std::lock_guard lock(state_mutex_);
+  state_ = std::move(state);
+}
+
+void ShardHost::adopt_peer_map(const ShardMap& map) {
+  // Of two first adoptions that race, the later one at worst restarts the process.
+  const State state = get_state();
+  if (map.device_count == options_.device_count &&
+      (state.server == nullptr || state.map->geometry.pool_id == map.geometry.pool_id)) {
+    adopt_map(map);
+  }
+}
+
+Result<ShardMap> ShardHost::create_map() {
+  return create_shard_map(options_.pool, options_.device_count);
+}
+
+Result<ReplicaId> ShardHost::add_replica(const ReplicaPlan& plan) {
+  using Role = ReplicaPlan::Role;
+  const State state = get_state();
+  const ReplicaId replica{get_system_runtime().get_random() | 1};
+  RACKPOOL_ASSIGN(memory,
+                  plan.role == Role::restored_head
+                      ? files_.restore_replica(*state.map, plan.shard, plan.previous, replica)
+                      : files_.create_replica(*state.map, plan.shard, replica));
+  auto origin =
+      plan.role == Role::tail ? shard::ReplicaOrigin::empty : shard::ReplicaOrigin::restored;
+  if (plan.role == Role::first_head) {
+    origin = shard::ReplicaOrigin::initial;
+    RACKPOOL_TRY(fill_initial_memory(*state.map, plan.shard, memory->get_address()));
+  }
+  RACKPOOL_TRY(state.server->add_replica(plan.shard, replica, origin, std::move(memory)));
+  return replica;
+}
+
+// It fails if a concurrent adoption has made the replica a member, which then stays.
+void ShardHost::remove_replica(ShardId shard) {
+  std::ignore = get_state().server->remove_replica(shard);
+}
+
+void ShardHost::remove_unused_files() {
+  DeviceReport report;
+  if (!add_to_report(report)) return;
+  report.replicas.insert(report.replicas.end(), report.saved_replicas.begin(),
+                         report.saved_replicas.end());
+  files_.remove_replicas_except(report.replicas);
+}
+
+std::shared_ptr<const ShardMap> ShardHost::add_to_report(DeviceReport& report) const {
+  State state = get_state();
+  if (!state.map) return nullptr;
+  report.pool_id = state.map->geometry.pool_id;
+  report.map_version = state.map->version;
+  report.saved_replicas = std::move(state.saved_replicas);
+  report.has_adopted_map = state.server != nullptr;
+  if (state.server == nullptr) return nullptr;
+  for (const shard::ReplicaStatus& status : state.server->list_replicas())
+    report.replicas.push_back({status.shard, status.replica, status.term, status.is_copy_complete});
+  return state.map;
+}
+
+}  // namespace rackpool::device

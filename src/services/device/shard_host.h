@@ -1,0 +1,62 @@
+// Connects a device's controller with its ShardServer and its files.
+#pragma once
+
+#include <functional>
+
+#include "services/device/controller.h"
+#include "services/device/replica_files.h"
+
+namespace rackpool::device {
+
+struct ShardHostOptions {
+  std::filesystem::path memory_directory;
+  // For a new pool.
+  PoolOptions pool;
+  std::uint32_t device_count = 0;
+  // Called once, with the first adopted map. The result outlives every call to the host.
+  std::function<shard::ShardServer&(const ShardMap&)> start_server;
+  // A ShardServer serves one pool. After this call, the host ignores all maps.
+  std::function<void()> on_pool_replaced;
+};
+
+// Only the controller's thread adds and removes replicas. The other methods are thread-safe.
+class ShardHost final : public ReplicaHost {
+ public:
+  explicit ShardHost(ShardHostOptions options);
+
+  [[nodiscard]] std::shared_ptr<const ShardMap> get_map() const override;
+  void adopt_map(const ShardMap& map) override;
+  void adopt_peer_map(const ShardMap& map) override;
+  [[nodiscard]] Result<ShardMap> create_map() override;
+  [[nodiscard]] Result<ReplicaId> add_replica(const ReplicaPlan& plan) override;
+  void remove_replica(ShardId shard) override;
+
+  // Frees the memory of the replicas that have ended. For the controller's thread.
+  void remove_unused_files();
+  // Sets the map's fields and both lists of replicas, and returns the adopted map or null.
+  std::shared_ptr<const ShardMap> add_to_report(DeviceReport& report) const;
+
+ private:
+  struct State {
+    std::shared_ptr<const ShardMap> map;
+    // Null until a map is adopted.
+    shard::ShardServer* server = nullptr;
+    std::vector<ReplicaReport> saved_replicas;
+  };
+
+  [[nodiscard]] State get_state() const;
+  [[nodiscard]] bool may_be_named(const ShardMap& map, const ReplicaReport& saved) const;
+
+  const ShardHostOptions options_;
+  const ReplicaFiles files_;
+  // The map that an earlier process saved, or null.
+  std::shared_ptr<const ShardMap> saved_map_;
+  // Serialises adoptions, and guards `is_replaced_`.
+  std::mutex adoption_mutex_;
+  bool is_replaced_ = false;
+  // An event loop takes it, so it is never held during a system call.
+  mutable std::mutex state_mutex_;
+  State state_;
+};
+
+}  // namespace rackpool::device

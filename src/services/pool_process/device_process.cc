@@ -1,0 +1,234 @@
+#include "services/pool_process/device_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "core/base/errors.h"
+#include "core/base/hash.h"
+#include "core/base/text_list.h"
+#include "core/fabric/transport/tcp/control_client.h"
+#include "core/fabric/transport/tcp/credentials.h"
+#include "core/fabric/transport/tcp/endpoint.h"
+#include "services/device/etcd_map_store.h"
+#include "services/device/shard_host.h"
+#include "services/pool_process/device_server.h"
+#include "services/support/files.h"
+
+namespace rackpool::device {
+namespace {
+
+// A new connection then replaces one whose packets were lost.
+constexpr Duration kHeartbeatTimeout = std::chrono::seconds(1);
+constexpr Duration kControllerInterval = kHeartbeatInterval / 2;
+
+Result<DeviceAddress> parse_device_address(const std::string& text) {
+  RACKPOOL_ASSIGN(address, daemon::parse_address(text));
+  return DeviceAddress{address.host, address.port};
+}
+
+// etcd listens only on IP addresses.
+Result<DeviceAddress> resolve_listen_address(const std::string& text) {
+  RACKPOOL_ASSIGN(endpoints, tcp::resolve_address(text));
+  return parse_device_address(concatenate(endpoints.front()));
+}
+
+EtcdCredentials find_etcd_credentials(const std::filesystem::path& directory) {
+  const auto find_file = [&](const char* name) {
+    return directory.empty() || ::access((directory / name).c_str(), F_OK) != 0
+               ? std::filesystem::path()
+               : directory / name;
+  };
+  return {find_file(kAuthorityFileName), find_file(kEtcdIdentityFileName)};
+}
+
+class RunningDevice final : public DeviceProcess {
+ public:
+  explicit RunningDevice(const daemon::Settings& settings)
+      : settings_(settings),
+        addresses_(split_list(settings.pool_address)),
+        identity_{.device = DeviceId{settings.device_id},
+                  .address_digest = compute_address_digest(addresses_),
+                  .process_id = get_system_runtime().get_random()},
+        detector_(identity_.device, addresses_.size(), clock_) {}
+
+  // The server's event loops use the other members, and the threads use the server.
+  ~RunningDevice() override {
+    for (std::jthread& thread : threads_) thread.request_stop();
+    threads_.clear();
+    server_.reset();
+  }
+
+  Status start(const daemon::RackLayout& rack, std::function<void()> on_pool_replaced) {
+    RACKPOOL_TRY(prepare_store(rack.get_device(settings_.device_id).get_etcd_directory()));
+    PoolOptions pool = settings_.pool;
+    pool.is_remote = true;
+    host_.emplace(ShardHostOptions{
+        .memory_directory = rack.get_device_memory(settings_.device_id),
+        .pool = pool,
+        .device_count = static_cast<std::uint32_t>(addresses_.size()),
+        .start_server = [this](const ShardMap& map) -> auto& { return server_->start_shards(map); },
+        .on_pool_replaced = std::move(on_pool_replaced)});
+    controller_.emplace(*store_, *host_, clock_);
+    RACKPOOL_ASSIGN(server,
+                    tcp::DeviceServer::start(
+                        {.device = identity_.device,
+                         .device_addresses = addresses_,
+                         .listen_address = settings_.listen_address,
+                         .credentials_directory = settings_.credentials_directory,
+                         .thread_count = settings_.pool_thread_count,
+                         .handle_control = [this](Bytes request) { return respond(request); }}));
+    server_ = std::move(server);
+    spdlog::info("device {} is listening on {}", settings_.device_id, settings_.listen_address);
+    start_threads();
+    return {};
+  }
+
+  void set_cut(bool drops_incoming, bool drops_outgoing) override {
+    is_cut_.store(drops_incoming || drops_outgoing);
+    server_->set_cut(drops_incoming, drops_outgoing);
+    store_->set_cut(is_cut_.load());
+    if (supervisor_) supervisor_->set_paused(is_cut_.load());
+  }
+
+ private:
+  Status prepare_store(const std::filesystem::path& etcd_directory) {
+    EtcdMapStoreOptions options{.endpoints = split_list(settings_.etcd_endpoints)};
+    if (!options.endpoints.empty()) {
+      RACKPOOL_ASSIGN(authority,
+                      daemon::read_file(settings_.credentials_directory / kAuthorityFileName));
+      options.rack_digest = hash_text(authority, identity_.address_digest);
+      options.credentials = find_etcd_credentials(settings_.etcd_credentials_directory);
+      store_.emplace(std::move(options));
+      return {};
+    }
+    for (const std::string& text : addresses_) {
+      RACKPOOL_ASSIGN(address, parse_device_address(text));
+      options.addresses.push_back(std::move(address));
+    }
+    RACKPOOL_ASSIGN(program, find_etcd_program());
+    RACKPOOL_ASSIGN(listen_address, resolve_listen_address(settings_.listen_address));
+    RACKPOOL_TRY(daemon::create_private_directory(etcd_directory));
+    RACKPOOL_TRY(derive_etcd_credentials(settings_.credentials_directory,
+                                         options.addresses.at(settings_.device_id).host,
+                                         etcd_directory));
+    options.credentials = find_etcd_credentials(etcd_directory);
+    supervisor_.emplace(EtcdSupervisorOptions{program, options.addresses, identity_.device,
+                                              listen_address, etcd_directory, options.credentials},
+                        clock_);
+    store_.emplace(std::move(options));
+    return {};
+  }
+
+  // `run_step` returns the delay until its next call.
+  template <typename Step>
+  void start_thread(const char* name, Step run_step) {
+    threads_.emplace_back(
+        [this, run_step = std::move(run_step)](const std::stop_token& stop) mutable {
+          while (!stop.stop_requested()) clock_.sleep_for(run_step(), stop);
+        });
+    pthread_setname_np(threads_.back().native_handle(), name);
+  }
+
+  void start_threads() {
+    start_thread("device-timer", [this] {
+      detector_.count_elapsed_time();
+      return kControllerInterval;
+    });
+    for (std::uint32_t peer = 0; peer < addresses_.size(); ++peer) {
+      if (peer == settings_.device_id) continue;
+      start_thread("device-peer",
+                   [this, peer, last_problem = std::string(),
+                    client = std::make_unique<tcp::ControlClient>(
+                        addresses_[peer], settings_.credentials_directory)]() mutable {
+                     const Status status = exchange_heartbeat(DeviceId{peer}, *client);
+                     std::string problem = status ? "responds" : status.error().message;
+                     if (problem != last_problem) spdlog::info("device {}: {}", peer, problem);
+                     last_problem = std::move(problem);
+                     return kHeartbeatInterval;
+                   });
+    }
+    start_thread("device-control", [this] {
+      if (controller_->run_step(get_view())) return Duration();
+      host_->remove_unused_files();
+      return kControllerInterval;
+    });
+    if (!supervisor_) return;
+    start_thread("device-etcd", [this] {
+      supervisor_->run_step(get_view());
+      return kHeartbeatInterval;
+    });
+  }
+
+  // The store's digest precedes the map's version, for invariant 3 of controller.h.
+  std::shared_ptr<const ShardMap> fill_report(DeviceReport& report) const {
+    report = identity_;
+    controller_->add_to_report(report);
+    if (supervisor_) supervisor_->add_to_report(report);
+    return host_->add_to_report(report);
+  }
+
+  [[nodiscard]] RackView get_view() const {
+    DeviceReport report;
+    fill_report(report);
+    return detector_.get_view(std::move(report));
+  }
+
+  [[nodiscard]] std::vector<std::byte> respond(Bytes request_bytes) const {
+    const Result<ControlRequest> request = decode_request(request_bytes);
+    if (!request) return {};
+    ControlResponse response;
+    const std::shared_ptr<const ShardMap> map = fill_report(response.report);
+    response.report.silence_ms = detector_.list_silence_ms();
+    if (map && (map->geometry.pool_id != request->pool_id || map->version > request->map_version))
+      response.map = *map;
+    return encode_response(response);
+  }
+
+  Status exchange_heartbeat(DeviceId peer, tcp::ControlClient& client) {
+    if (is_cut_.load()) return make_error(ErrorCode::unavailable, "this device is cut off");
+    DeviceReport own_report;
+    const ControlRequest request = host_->add_to_report(own_report)
+                                       ? ControlRequest{own_report.pool_id, own_report.map_version}
+                                       : ControlRequest{};
+    RACKPOOL_ASSIGN(
+        response,
+        client.call(encode_request(request), kHeartbeatTimeout).and_then(decode_response));
+    if (response.report.device != peer ||
+        response.report.address_digest != identity_.address_digest ||
+        response.report.silence_ms.size() != addresses_.size()) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "ignored, because its --device or --pool-address contradicts this device's");
+    }
+    detector_.record_response(std::move(response.report));
+    if (response.map) controller_->handle_peer_map(*response.map);
+    return {};
+  }
+
+  Clock& clock_ = get_system_clock();
+  const daemon::Settings settings_;
+  const std::vector<std::string> addresses_;
+  // The fields of a report that never change.
+  const DeviceReport identity_;
+  FailureDetector detector_;
+  std::optional<EtcdMapStore> store_;
+  std::optional<EtcdSupervisor> supervisor_;
+  std::optional<ShardHost> host_;
+  std::optional<Controller> controller_;
+  std::unique_ptr<tcp::DeviceServer> server_;
+  std::atomic<bool> is_cut_{false};
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DeviceProcess>> DeviceProcess::start(
+    const daemon::RackLayout& rack, const daemon::Settings& settings,
+    std::function<void()> on_pool_replaced) {
+  auto device = std::make_unique<RunningDevice>(settings);
+  RACKPOOL_TRY(device->start(rack, std::move(on_pool_replaced)));
+  return device;
+}
+
+}  // namespace rackpool::device

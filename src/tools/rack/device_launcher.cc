@@ -1,0 +1,314 @@
+#include "tools/rack/device_launcher.h"
+
+#include <thread>
+
+#include "core/base/cores.h"
+#include "core/base/errors.h"
+#include "core/base/text_list.h"
+#include "core/fabric/transport/tcp/endpoint.h"
+#include "services/daemon/pool_status.h"
+#include "services/device/device_status.h"
+#include "services/device/etcd_program.h"
+#include "services/support/file_replacement.h"
+#include "services/support/files.h"
+#include "tools/rack/device_memory.h"
+#include "tools/rack/existing_pool.h"
+#include "tools/rack/listen_address.h"
+#include "tools/rack/rack_files.h"
+#include "tools/rack/readiness.h"
+#include "tools/rack/systemd_unit.h"
+#include "tools/rack/teardown.h"
+
+namespace rackpool::rack {
+namespace {
+
+using daemon::ProcessLayout;
+using daemon::RackLayout;
+using daemon::Settings;
+
+std::string describe_device(std::uint32_t device_id) { return concatenate("device ", device_id); }
+
+tl::unexpected<Error> make_settings_error(std::string_view problem) {
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate("a pool of several devices ", problem));
+}
+
+Status check_device_settings(const RackLayout& rack, const Settings& settings) {
+  if (settings.transport != daemon::Transport::tcp)
+    return make_settings_error("needs --transport tcp");
+  if (!settings.pool_file.empty())
+    return make_settings_error("is held in memory, and does not accept --pool-file (pool.file)");
+  if (std::error_code error; exists(symlink_status(rack.directory / "pool", error))) {
+    return make_error(ErrorCode::conflict,
+                      concatenate("the rack in ", rack.directory.native(),
+                                  " has a pool of one device; move its values with 'rackpool "
+                                  "export', 'rackpool down' and 'rackpool import'"));
+  }
+  if (settings.etcd_endpoints.empty()) RACKPOOL_TRY(device::find_etcd_program());
+  if (!settings.etcd_credentials_directory.empty())
+    RACKPOOL_TRY(daemon::read_file(settings.etcd_credentials_directory / "ca.pem"));
+  return {};
+}
+
+Status check_ports_are_free(const Settings& settings, const std::string& listen_address) {
+  RACKPOOL_ASSIGN(address, daemon::parse_address(listen_address));
+  const std::uint32_t port_count = settings.etcd_endpoints.empty() ? device::kPortsPerDevice : 1;
+  for (std::uint32_t port = address.port; port < address.port + port_count; ++port)
+    RACKPOOL_TRY(check_can_listen(concatenate(address.host, ":", port)));
+  return {};
+}
+
+// A restarted device needs its ports again. So by default, each device has a loopback address of
+// its own in a random network, and ports below those that the kernel gives to connections.
+Result<std::vector<std::string>> select_addresses(const Settings& settings) {
+  RACKPOOL_ASSIGN(first,
+                  daemon::parse_address(settings.listen_address.empty() ? "127.0.0.1:0"
+                                                                        : settings.listen_address));
+  const bool has_own_hosts = first.host == "127.0.0.1" && first.port == 0;
+  Status status;
+  for (int attempt = 0; attempt < (first.port == 0 ? 20 : 1); ++attempt) {
+    const std::uint64_t random = get_system_runtime().get_random();
+    const std::uint32_t first_port = first.port != 0 ? first.port : 20000 + (random >> 16) % 10000;
+    std::vector<std::string> addresses;
+    status = {};
+    for (std::uint32_t id = 0; status && id < settings.device_count; ++id) {
+      addresses.push_back(
+          has_own_hosts ? concatenate("127.", 1 + random % 254, ".", random >> 8 & 255, ".", id + 1,
+                                      ":", first_port)
+                        : concatenate(first.host, ":", first_port + id * device::kPortsPerDevice));
+      status = check_ports_are_free(settings, addresses.back());
+    }
+    if (status) return addresses;
+  }
+  return tl::unexpected(status.error());
+}
+
+// Validates `settings`, and provides the memory for `local_count` devices.
+Status prepare_devices(RackChange& change, const Settings& settings, std::uint32_t local_count) {
+  const RackLayout& rack = change.get_rack();
+  PoolOptions options = settings.pool;
+  options.is_remote = true;
+  if (const std::optional<device::SavedPool> pool = find_device_pool(rack)) {
+    RACKPOOL_TRY(check_pool_matches(rack, settings, pool->options));
+    options = pool->options;
+  }
+  RACKPOOL_ASSIGN(file_bytes, compute_pool_file_bytes(options));
+  const std::uint32_t copy_count =
+      settings.device_count >= device::kMinReplicatedDeviceCount ? 2 : 1;
+  return change.provide_device_memory(file_bytes / settings.device_count * copy_count *
+                                      local_count);
+}
+
+bool is_device_responding(const RackLayout& rack, std::uint32_t device_id) {
+  const Result<Settings> settings =
+      daemon::load_settings(rack.get_device(device_id).get_settings_file());
+  return settings && device::is_device_responding(split_list(settings->pool_address).at(device_id),
+                                                  settings->credentials_directory);
+}
+
+Result<std::vector<Process>> spawn_devices(const RackLayout& rack,
+                                           std::span<const std::uint32_t> device_ids) {
+  std::vector<Process> processes;
+  for (const std::uint32_t id : device_ids) {
+    RACKPOOL_ASSIGN(process,
+                    Process::spawn_detached(rack.get_device(id), make_device_arguments(rack, id)));
+    processes.push_back(std::move(process));
+  }
+  for (std::size_t index = 0; index < device_ids.size(); ++index) {
+    const std::uint32_t id = device_ids[index];
+    RACKPOOL_TRY(wait_until_ready(rack, processes[index], rack.get_device(id), describe_device(id),
+                                  [&] { return is_device_responding(rack, id); }));
+  }
+  return processes;
+}
+
+// A pool with a lost shard stays unavailable. Copies take as long as the pool is large, and an
+// operator's etcd may be down, so only the pool's availability has a timeout.
+Status wait_for_pool(const RackLayout& rack, const Process& first_process,
+                     const PoolLocation& location) {
+  constexpr Duration kCopyTimeout = std::chrono::seconds(60);
+  device::DeviceSetStatus status;
+  const auto update_status = [&] { status = device::query_devices(location).value(); };
+  RACKPOOL_TRY(wait_until_ready(rack, first_process, rack.get_device(0), "the pool", [&] {
+    update_status();
+    return status.is_available || !status.lost_shards.empty();
+  }));
+  const TimePoint deadline = std::chrono::steady_clock::now() + kCopyTimeout;
+  while (status.lost_shards.empty() && !status.is_settled &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    update_status();
+  }
+  if (status.lost_shards.empty()) return {};
+  return make_error(ErrorCode::corrupt,
+                    concatenate("shard ", status.lost_shards.front(),
+                                " of the pool has lost all its copies; 'rackpool down' gives the "
+                                "pool up"));
+}
+
+std::vector<ProcessLayout> list_layouts(const RackLayout& rack,
+                                        std::span<const std::uint32_t> device_ids) {
+  std::vector<ProcessLayout> layouts;
+  for (const std::uint32_t id : device_ids) layouts.push_back(rack.get_device(id));
+  return layouts;
+}
+
+// The lock keeps a supervisor or a unit from starting the devices meanwhile.
+Status erase_devices(const RackLayout& rack, std::span<const std::uint32_t> device_ids) {
+  Result<FileDescriptor> lock = lock_rack(rack);
+  RACKPOOL_TRY(lock);
+  RACKPOOL_TRY(kill_process_trees(list_layouts(rack, device_ids)));
+  for (const std::uint32_t id : device_ids) RACKPOOL_TRY(erase_device_memory(rack, id));
+  return {};
+}
+
+Status set_cut(const ProcessLayout& layout, std::string_view directions) {
+  RACKPOOL_TRY(update_file(layout.get_cut_file(), directions));
+  RACKPOOL_ASSIGN(process, Process::find_lock_holder(layout));
+  return process ? process->send_signal(daemon::kCutSignal) : Status{};
+}
+
+}  // namespace
+
+Status resolve_device_settings(const RackLayout& rack, Settings& settings,
+                               bool reads_address_list) {
+  const bool is_explicit = settings.explicit_keys.contains("pool.devices");
+  const auto take_count = [&](std::size_t count, std::string_view source) -> Status {
+    if ((is_explicit || settings.device_count != 1) && count != settings.device_count) {
+      return make_error(ErrorCode::invalid_argument,
+                        concatenate("--devices (pool.devices) is ", settings.device_count, ", but ",
+                                    source, " has ", count, " devices"));
+    }
+    settings.device_count = count;
+    return {};
+  };
+  if (const std::size_t count = split_list(settings.pool_address).size();
+      reads_address_list && count > 1) {
+    RACKPOOL_TRY(take_count(count, "--pool-address (pool.address)"));
+  }
+  if (const std::optional<device::SavedPool> pool = find_device_pool(rack))
+    RACKPOOL_TRY(take_count(pool->device_count, "the existing pool"));
+  if (settings.device_count == 1) {
+    if (!has_device_memory(rack)) return {};
+    return make_error(ErrorCode::conflict,
+                      concatenate("the rack in ", rack.directory.native(),
+                                  " has several devices; run 'rackpool down' first"));
+  }
+  if (!settings.explicit_keys.contains("pool.transport") && !settings.is_native())
+    settings.transport = daemon::Transport::tcp;
+  return check_device_settings(rack, settings);
+}
+
+std::vector<std::string> make_device_arguments(const RackLayout& rack, std::uint32_t device_id) {
+  return {get_sibling_program("rackpool-device"), rack.directory, std::to_string(device_id)};
+}
+
+Result<PoolOptions> launch_all_devices(RackChange& change, Settings settings) {
+  const RackLayout& rack = change.get_rack();
+  if (!list_local_devices(rack).empty()) {
+    return make_error(
+        ErrorCode::conflict,
+        concatenate("the rack in ", rack.directory.native(),
+                    " already has devices; 'rackpool fault restart --pool' restarts them"));
+  }
+  RACKPOOL_ASSIGN(addresses, select_addresses(settings));
+  settings.listen_address = addresses.front();
+  RACKPOOL_TRY(check_listen_settings(settings));
+  RACKPOOL_TRY(prepare_devices(change, settings, settings.device_count));
+  RACKPOOL_TRY(reserve_pool_address(rack));
+  settings.pool_address = addresses.front();
+  for (std::size_t id = 1; id < addresses.size(); ++id)
+    settings.pool_address += "," + addresses[id];
+  if (settings.pool_thread_count == 0)
+    settings.pool_thread_count = std::max(get_core_count() / settings.device_count, 1U);
+  const bool has_own_credentials = settings.credentials_directory.empty();
+  if (has_own_credentials)
+    settings.credentials_directory = rack.get_pool_process().get_credentials_directory();
+  std::vector<std::uint32_t> device_ids;
+  for (settings.device_id = 0; settings.device_id < settings.device_count; ++settings.device_id) {
+    settings.listen_address = addresses[device_ids.emplace_back(settings.device_id)];
+    RACKPOOL_TRY(change.create_process_files(rack.get_device(settings.device_id), settings));
+  }
+  if (has_own_credentials) RACKPOOL_TRY(provide_credentials(settings.credentials_directory));
+  RACKPOOL_ASSIGN(processes, spawn_devices(rack, device_ids));
+  const PoolLocation location{.address = settings.pool_address,
+                              .credentials_directory = settings.credentials_directory};
+  RACKPOOL_TRY(wait_for_pool(rack, processes.front(), location));
+  RACKPOOL_ASSIGN(status, daemon::load_pool_status(location));
+  RACKPOOL_TRY(publish_pool_address(rack, settings.pool_address, settings.credentials_directory));
+  return status.options;
+}
+
+Status launch_device(RackChange& change, Settings settings, StartMode mode) {
+  const RackLayout& rack = change.get_rack();
+  const std::vector<std::string> addresses = split_list(settings.pool_address);
+  const std::uint32_t id = settings.device_id;
+  if (!settings.explicit_keys.contains("pool.device_id") || id >= addresses.size()) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("--device (pool.device_id) must be this device's index in "
+                                  "--pool-address (pool.address), from 0 to ",
+                                  addresses.size() - 1));
+  }
+  const ProcessLayout layout = rack.get_device(id);
+  RACKPOOL_TRY(check_not_running(layout, describe_device(id)));
+  if (settings.listen_address.empty()) settings.listen_address = addresses[id];
+  // A device is the server of the nodes, and a client of the other devices.
+  for (const tcp::TlsRole role : {tcp::TlsRole::pool_process, tcp::TlsRole::node})
+    RACKPOOL_TRY(tcp::create_tls_context(settings.credentials_directory, role));
+  RACKPOOL_TRY(check_ports_are_free(settings, settings.listen_address));
+  RACKPOOL_TRY(prepare_devices(change, settings, 1));
+  RACKPOOL_TRY(change.create_process_files(layout, settings));
+  RACKPOOL_TRY(publish_pool_address(rack, settings.pool_address, settings.credentials_directory));
+  if (mode == StartMode::foreground)
+    return replace_this_process(layout, make_device_arguments(rack, id));
+  RACKPOOL_TRY(spawn_devices(rack, {&id, 1}));
+  return {};
+}
+
+Status check_device_exists(const RackLayout& rack, std::uint32_t device_id) {
+  const std::vector<std::uint32_t> device_ids = list_local_devices(rack);
+  if (std::ranges::count(device_ids, device_id) != 0) return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      concatenate("the rack in ", rack.directory.native(), " has no ",
+                  device_ids.empty() ? "pool of several devices" : describe_device(device_id),
+                  " on this machine"));
+}
+
+Status restart_devices(const RackLayout& rack, std::span<const std::uint32_t> device_ids) {
+  std::vector<std::uint32_t> detached_ids;
+  for (const std::uint32_t id : device_ids) {
+    if (has_unit(rack.get_device(id))) {
+      RACKPOOL_TRY(restart_in_unit(rack.get_device(id), describe_device(id),
+                                   [&] { return is_device_responding(rack, id); }));
+    } else {
+      detached_ids.push_back(id);
+    }
+  }
+  Result<FileDescriptor> lock = lock_rack(rack);
+  RACKPOOL_TRY(lock);
+  RACKPOOL_TRY(kill_process_trees(list_layouts(rack, detached_ids)));
+  // A reboot has deleted the directory.
+  RACKPOOL_TRY(provide_device_memory(rack, 0));
+  RACKPOOL_TRY(spawn_devices(rack, detached_ids));
+  return {};
+}
+
+Status inject_device_fault(const RackLayout& rack, std::string_view kind,
+                           std::span<const std::uint32_t> device_ids, std::string_view directions) {
+  if (kind == "restart") return restart_devices(rack, device_ids);
+  if (kind == "erase") return erase_devices(rack, device_ids);
+  const std::vector<ProcessLayout> layouts = list_layouts(rack, device_ids);
+  if (kind == "kill") return kill_process_trees(layouts);
+  if (kind != "heal") RACKPOOL_TRY(check_any_is_running(layouts, kind));
+  if (kind == "resume") return signal_process_trees(layouts, SIGCONT);
+  if (kind == "pause") {
+    RACKPOOL_TRY(pause_processes(layouts));
+    return signal_process_trees(layouts, SIGSTOP);
+  }
+  for (const ProcessLayout& layout : layouts)
+    RACKPOOL_TRY(set_cut(layout, kind == "cut" ? directions : ""));
+  return {};
+}
+
+}  // namespace rackpool::rack

@@ -1,0 +1,111 @@
+#include "tools/rack/device_memory.h"
+
+#include <sys/mount.h>
+#include <sys/stat.h>
+
+#include "core/base/errors.h"
+#include "services/daemon/settings.h"
+#include "services/support/files.h"
+#include "tools/rack/memory_pool.h"
+
+namespace rackpool::rack {
+namespace {
+
+namespace fs = std::filesystem;
+using daemon::RackLayout;
+
+// The link `device-memory` is made first and removed last, so its target records what to clean up.
+constexpr const char* kMountPointName = "device-memory.tmpfs";
+
+fs::path read_memory_link(const RackLayout& rack) {
+  std::error_code error;
+  return fs::read_symlink(rack.get_device_memory_link(), error);
+}
+
+Status create_memory_link(const RackLayout& rack, const fs::path& target) {
+  if (has_device_memory(rack)) ::unlink(rack.get_device_memory_link().c_str());
+  if (::symlink(target.c_str(), rack.get_device_memory_link().c_str()) == 0) return {};
+  return make_system_error(concatenate("cannot create ", rack.get_device_memory_link()));
+}
+
+// Any user can take a name in /dev/shm after a reboot has deleted it.
+bool is_memory_present(const RackLayout& rack) {
+  struct stat status = {};
+  struct stat parent = {};
+  const fs::path target = read_memory_link(rack);
+  return has_device_memory(rack) && ::lstat((rack.directory / target).c_str(), &status) == 0 &&
+         ::stat(rack.directory.c_str(), &parent) == 0 && S_ISDIR(status.st_mode) &&
+         (target.is_relative() ? status.st_dev != parent.st_dev : status.st_uid == parent.st_uid);
+}
+
+// A replica uses only some stripes of its file, so huge pages would waste memory.
+Status create_memory_directory(const RackLayout& rack) {
+  RACKPOOL_TRY(create_memory_link(rack, kMountPointName));
+  const fs::path mount_point = rack.directory / kMountPointName;
+  RACKPOOL_TRY(daemon::create_private_directory(mount_point));
+  if (::mount("rackpool", mount_point.c_str(), "tmpfs", MS_NOSUID | MS_NODEV | MS_NOEXEC,
+              "size=100%,mode=0700") == 0) {
+    return {};
+  }
+  ::rmdir(mount_point.c_str());
+  const fs::path directory = make_shared_memory_path();
+  RACKPOOL_TRY(create_memory_link(rack, directory));
+  if (::mkdir(directory.c_str(), 0700) == 0) return {};
+  return make_system_error(concatenate("cannot create ", directory));
+}
+
+}  // namespace
+
+bool has_device_memory(const RackLayout& rack) {
+  const fs::path target = read_memory_link(rack);
+  return target == kMountPointName || is_shared_memory_pool(target);
+}
+
+std::optional<device::SavedPool> find_device_pool(const RackLayout& rack) {
+  for (std::uint32_t id = 0; has_device_memory(rack) && id < daemon::kMaxDeviceCount; ++id) {
+    for (const fs::path& directory : {rack.get_device_memory(id), rack.get_device_snapshot(id)}) {
+      if (auto pool = device::load_saved_pool(directory)) return pool;
+    }
+  }
+  return std::nullopt;
+}
+
+Status provide_device_memory(const RackLayout& rack, std::uint64_t required_bytes) {
+  if (is_memory_present(rack)) return {};
+  RACKPOOL_TRY(create_memory_directory(rack));
+  return check_free_memory(rack.get_device_memory(0), required_bytes);
+}
+
+Status save_device_snapshots(const RackLayout& rack) {
+  if (!is_memory_present(rack) || is_on_tmpfs(rack.get_nodes_directory())) return {};
+  for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id) {
+    // A device deletes its snapshot before it changes its memory.
+    if (device::load_saved_pool(rack.get_device_snapshot(id))) continue;
+    const device::ReplicaFiles files(rack.get_device_memory(id));
+    if (const Status status = files.save_snapshot(rack.get_device_snapshot(id)); !status) {
+      return make_error(status.error().code,
+                        concatenate("the pool stays only in memory, where a reboot or a logout ",
+                                    "deletes it: ", status.error().message));
+    }
+  }
+  return {};
+}
+
+Status erase_device_memory(const RackLayout& rack, std::uint32_t device_id) {
+  RACKPOOL_TRY(device::remove_replica_directory(rack.get_device_snapshot(device_id)));
+  if (!is_memory_present(rack)) return {};
+  return device::remove_replica_directory(rack.get_device_memory(device_id));
+}
+
+Status remove_device_memory(const RackLayout& rack) {
+  if (!has_device_memory(rack)) return {};
+  for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id)
+    RACKPOOL_TRY(erase_device_memory(rack, id));
+  const fs::path directory = rack.directory / read_memory_link(rack);
+  ::umount2(directory.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+  ::rmdir(directory.c_str());
+  if (::unlink(rack.get_device_memory_link().c_str()) == 0) return {};
+  return make_system_error(concatenate("cannot remove ", rack.get_device_memory_link()));
+}
+
+}  // namespace rackpool::rack

@@ -1,0 +1,24 @@
+// The memory and the snapshots of a rack's devices on this machine. Each function needs the rack's
+// lock, and that no affected device runs.
+#pragma once
+
+#include "services/daemon/layout.h"
+#include "services/device/replica_files.h"
+
+namespace rackpool::rack {
+
+// Whether the rack has had a device since the last `down` without --keep-pool.
+[[nodiscard]] bool has_device_memory(const daemon::RackLayout& rack);
+// Returns the pool of the first device that has memory or a snapshot.
+[[nodiscard]] std::optional<device::SavedPool> find_device_pool(const daemon::RackLayout& rack);
+
+// Creates the directory for all devices, unless it exists: a tmpfs for root, and otherwise one in
+// /dev/shm. Fails with `full` if fewer than `required_bytes` are available.
+[[nodiscard]] Status provide_device_memory(const daemon::RackLayout& rack,
+                                           std::uint64_t required_bytes);
+[[nodiscard]] Status save_device_snapshots(const daemon::RackLayout& rack);
+[[nodiscard]] Status erase_device_memory(const daemon::RackLayout& rack, std::uint32_t device_id);
+// Removes the memory and the snapshots of all devices.
+[[nodiscard]] Status remove_device_memory(const daemon::RackLayout& rack);
+
+}  // namespace rackpool::rack

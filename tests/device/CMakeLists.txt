@@ -1,0 +1,1 @@
+rackpool_add_test_program(device_test rackpool_device)

@@ -1,0 +1,314 @@
+// The controllers and failure detectors of a pool's devices in virtual time, on one thread. A
+// replica's memory is the number of the last write that it has.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "core/base/errors.h"
+#include "core/pool/creation/shard_plan.h"
+#include "services/device/controller.h"
+#include "support/manual_clock.h"
+
+namespace rackpool::device {
+
+class VirtualStore final : public MapStore {
+ public:
+  Result<StoredValue> load_value(const RackView& view) override {
+    if (!is_up || cut_devices.contains(view.own_device))
+      return make_error(ErrorCode::unavailable, "no quorum");
+    return value;
+  }
+
+  Result<StoredValue> compare_and_swap(const RackView& view, const StoredValue& expected,
+                                       const std::string& bytes) override {
+    RACKPOOL_TRY(load_value(view));
+    const auto apply = [this, key = value.key, expected, bytes] {
+      if (key == value.key && (expected.key.empty() || expected.key == key) &&
+          expected.bytes == value.bytes) {
+        value.bytes = bytes;
+      }
+    };
+    if (loses_responses && random() % 3 == 0) {
+      delayed_changes.emplace_back(apply);
+      return make_error(ErrorCode::unavailable, "timeout");
+    }
+    apply();
+    return value;
+  }
+
+  // As a new generation of private members.
+  void replace_with_empty_store() { value = {value.key + "+", ""}; }
+
+  StoredValue value{"key", ""};
+  bool is_up = true;
+  std::set<DeviceId> cut_devices;
+  // A third of the changes then fail, and take effect at some later time.
+  bool loses_responses = false;
+  std::vector<std::function<void()>> delayed_changes;
+  std::mt19937 random;
+};
+
+// What outlives a device's process.
+struct VirtualMemory {
+  struct Replica {
+    ShardId shard{};
+    // Shared between the ids of a restored replica.
+    std::shared_ptr<std::uint64_t> write_count;
+  };
+
+  [[nodiscard]] VirtualMemory copy_memory() const {
+    VirtualMemory copy = *this;
+    for (auto& [id, replica] : copy.replicas)
+      replica.write_count = std::make_shared<std::uint64_t>(*replica.write_count);
+    return copy;
+  }
+
+  std::shared_ptr<const ShardMap> map;
+  std::map<ReplicaId, Replica> replicas;
+};
+
+class VirtualProcess final : public ReplicaHost {
+ public:
+  VirtualProcess(DeviceId device, std::uint32_t device_count, VirtualMemory& memory,
+                 MapStore& store, Clock& clock)
+      : detector(device, device_count, clock),
+        controller(store, *this, clock),
+        device_(device),
+        device_count_(device_count),
+        memory_(memory) {
+    for (const auto& [id, replica] : memory.replicas) saved_ids_.insert(id);
+  }
+
+  [[nodiscard]] std::shared_ptr<const ShardMap> get_map() const override { return memory_.map; }
+  [[nodiscard]] const ShardMap* get_adopted_map() const {
+    return has_adopted_map_ ? memory_.map.get() : nullptr;
+  }
+
+  void adopt_map(const ShardMap& map) override {
+    if (memory_.map && memory_.map->geometry.pool_id != map.geometry.pool_id) {
+      running.clear();
+      saved_ids_.clear();
+    } else if (memory_.map && map.version < memory_.map->version) {
+      return;
+    }
+    memory_.map = std::make_shared<const ShardMap>(map);
+    has_adopted_map_ = true;
+    for (auto entry = running.begin(); entry != running.end();) {
+      ReplicaReport& replica = entry->second;
+      const ReplicaChain& chain = map.get_chain(replica.shard);
+      const bool is_named =
+          chain.head.replica == replica.replica || chain.tail.replica == replica.replica;
+      if (is_named && std::exchange(replica.term, chain.term) != chain.term)
+        replica.is_copy_complete = false;
+      entry = is_named || replica.term == 0 ? std::next(entry) : running.erase(entry);
+    }
+  }
+
+  void adopt_peer_map(const ShardMap& map) override {
+    if (!has_adopted_map_ || (memory_.map->geometry.pool_id == map.geometry.pool_id &&
+                              memory_.map->version < map.version))
+      adopt_map(map);
+  }
+
+  Result<ShardMap> create_map() override {
+    return create_shard_map({.pool_bytes = 64 << 20, .is_remote = true}, device_count_);
+  }
+
+  Result<ReplicaId> add_replica(const ReplicaPlan& plan) override {
+    if (!has_space && plan.role != ReplicaPlan::Role::restored_head)
+      return make_error(ErrorCode::full, "no memory");
+    static std::uint64_t replica_count = 0;
+    const ReplicaId id{++replica_count};
+    memory_.replicas[id] = {plan.shard, plan.role == ReplicaPlan::Role::restored_head
+                                            ? memory_.replicas.at(plan.previous).write_count
+                                            : std::make_shared<std::uint64_t>()};
+    running[plan.shard] = {plan.shard, id};
+    return id;
+  }
+
+  void remove_replica(ShardId shard) override {
+    if (running.contains(shard) && running[shard].term == 0) running.erase(shard);
+  }
+
+  [[nodiscard]] DeviceReport make_report() const {
+    DeviceReport report{.device = device_, .silence_ms = detector.list_silence_ms()};
+    controller.add_to_report(report);
+    if (!memory_.map) return report;
+    report.pool_id = memory_.map->geometry.pool_id;
+    report.map_version = memory_.map->version;
+    report.has_adopted_map = has_adopted_map_;
+    for (const auto& [shard, replica] : running) report.replicas.push_back(replica);
+    for (const ReplicaId id : saved_ids_) {
+      const VirtualMemory::Replica& replica = memory_.replicas.at(id);
+      report.saved_replicas.push_back(
+          {.shard = replica.shard, .replica = id, .record_number = *replica.write_count});
+    }
+    return report;
+  }
+
+  FailureDetector detector;
+  Controller controller;
+  std::map<ShardId, ReplicaReport> running;
+  bool has_space = true;
+  bool is_paused = false;
+
+ private:
+  DeviceId device_;
+  std::uint32_t device_count_;
+  VirtualMemory& memory_;
+  bool has_adopted_map_ = false;
+  std::set<ReplicaId> saved_ids_;
+};
+
+class VirtualRack {
+ public:
+  static constexpr Duration kStep = kHeartbeatInterval / 2;
+
+  explicit VirtualRack(std::uint32_t device_count, unsigned seed = 0)
+      : memories(device_count), processes(device_count), random(seed) {
+    store.random.seed(seed);
+    for (std::uint32_t id = 0; id < device_count; ++id) restart_device(id);
+  }
+
+  void kill_device(std::uint32_t id) { processes[id].reset(); }
+  void restart_device(std::uint32_t id) {
+    processes[id] = std::make_unique<VirtualProcess>(DeviceId{id}, processes.size(), memories[id],
+                                                     store, clock);
+  }
+  void replace_memory(std::uint32_t id, VirtualMemory memory = {}) {
+    kill_device(id);
+    memories[id] = std::move(memory);
+  }
+  void cut_device(std::uint32_t id) {
+    for (std::uint32_t peer = 0; peer < processes.size(); ++peer) cut_links.emplace(id, peer);
+    store.cut_devices.insert(DeviceId{id});
+  }
+  void heal_links() {
+    cut_links.clear();
+    store.cut_devices.clear();
+  }
+
+  [[nodiscard]] ShardMap get_stored_map() const {
+    return ShardMap::decode(to_bytes(store.value.bytes)).value_or(ShardMap{});
+  }
+  // Whether every shard accepted a write in the last step.
+  [[nodiscard]] bool is_available() const { return is_available_; }
+  [[nodiscard]] bool is_redundant() const {
+    const ShardMap map = get_stored_map();
+    return is_available_ && map.version != 0 && map.is_redundant();
+  }
+
+  [[nodiscard]] std::string describe_state() const {
+    const ShardMap map = get_stored_map();
+    std::string text = concatenate("stored map ", map.version, "\n");
+    for (std::uint32_t shard = 0; shard < map.get_shard_count(); ++shard) {
+      text += concatenate(map.describe_shard(ShardId{shard}),
+                          map.chains[shard].is_tail_complete ? " complete" : "",
+                          map.chains[shard].is_lost ? " lost\n" : "\n");
+    }
+    for (const VirtualMemory& memory : memories)
+      text += concatenate("device's map ", memory.map ? memory.map->version : 0, "\n");
+    return text;
+  }
+
+  // Returns the virtual time until `is_done`, or Duration::max() after a minute.
+  Duration run_until(const std::function<bool()>& is_done) {
+    for (Duration time = kStep; time < std::chrono::minutes(1); time += kStep) {
+      run_step();
+      if (is_done()) return time;
+    }
+    return Duration::max();
+  }
+  void run_for(Duration duration) {
+    for (Duration time{}; time < duration; time += kStep) run_step();
+  }
+
+  ManualClock clock;
+  VirtualStore store;
+  std::vector<VirtualMemory> memories;
+  std::vector<std::unique_ptr<VirtualProcess>> processes;
+  // Either order cuts the link, because a heartbeat needs both directions.
+  std::set<std::pair<std::uint32_t, std::uint32_t>> cut_links;
+  std::mt19937 random;
+
+ private:
+  [[nodiscard]] bool is_running(std::uint32_t id) const {
+    return processes[id] && !processes[id]->is_paused;
+  }
+  [[nodiscard]] bool are_connected(std::uint32_t first, std::uint32_t second) const {
+    return is_running(first) && is_running(second) && !cut_links.contains({first, second}) &&
+           !cut_links.contains({second, first});
+  }
+
+  void exchange_heartbeat(VirtualProcess& process, const VirtualProcess& peer) {
+    process.detector.record_response(peer.make_report());
+    if (const ShardMap* const map = peer.get_adopted_map())
+      process.controller.handle_peer_map(*map);
+  }
+
+  // Any head that serves its term may acknowledge a write, even if the store has a later term.
+  bool try_write(std::uint32_t id, const ShardMap& map, ShardId shard) {
+    const ReplicaChain& chain = map.get_chain(shard);
+    const auto find_replica = [&](const ChainMember& member) -> ReplicaReport* {
+      const std::uint32_t device = to_integer(member.device);
+      if (!are_connected(id, device) || !processes[device]->running.contains(shard)) return nullptr;
+      ReplicaReport& replica = processes[device]->running[shard];
+      return replica.replica == member.replica && replica.term == chain.term ? &replica : nullptr;
+    };
+    const auto get_count = [&](const ChainMember& member) -> std::uint64_t& {
+      return *memories[to_integer(member.device)].replicas.at(member.replica).write_count;
+    };
+    if (to_integer(chain.head.device) != id || find_replica(chain.head) == nullptr ||
+        (chain.tail.exists() && find_replica(chain.tail) == nullptr)) {
+      return false;
+    }
+    std::uint64_t& acknowledged_count = acknowledged_counts_[{map.geometry.pool_id, shard}];
+    EXPECT_EQ(get_count(chain.head), acknowledged_count) << "shard " << to_integer(shard);
+    get_count(chain.head) = ++acknowledged_count;
+    // A copy takes several steps.
+    if (ReplicaReport* const tail = chain.tail.exists() ? find_replica(chain.tail) : nullptr;
+        tail != nullptr && (tail->is_copy_complete || random() % 4 == 0)) {
+      tail->is_copy_complete = true;
+      get_count(chain.tail) = acknowledged_count;
+    }
+    return true;
+  }
+
+  void run_step() {
+    clock.advance_time(kStep);
+    ++step_count_;
+    std::set<ShardId> written_shards;
+    std::size_t shard_count = 1;
+    std::vector<std::uint32_t> order(processes.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::shuffle(order, random);
+    for (const std::uint32_t id : order) {
+      if (!is_running(id)) continue;
+      VirtualProcess& process = *processes[id];
+      process.detector.count_elapsed_time();
+      for (std::uint32_t peer = 0; peer < processes.size(); ++peer) {
+        if (peer != id && (step_count_ + id + peer) % 2 == 0 && are_connected(id, peer))
+          exchange_heartbeat(process, *processes[peer]);
+      }
+      while (process.controller.run_step(process.detector.get_view(process.make_report()))) {
+      }
+      const ShardMap* const map = process.get_adopted_map();
+      for (std::uint32_t shard = 0; map != nullptr && shard < map->get_shard_count(); ++shard) {
+        shard_count = map->get_shard_count();
+        if (try_write(id, *map, ShardId{shard})) written_shards.insert(ShardId{shard});
+      }
+    }
+    is_available_ = written_shards.size() == shard_count;
+    std::erase_if(store.delayed_changes, [&](const std::function<void()>& apply) {
+      return random() % 8 == 0 && (apply(), true);
+    });
+  }
+
+  std::map<std::pair<std::uint64_t, ShardId>, std::uint64_t> acknowledged_counts_;
+  std::uint64_t step_count_ = 0;
+  bool is_available_ = false;
+};
+
+}  // namespace rackpool::device

@@ -1,0 +1,218 @@
+"""Starting, stopping and inspecting a rack of several devices."""
+
+import shutil
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+
+from device_fixtures import (assert_values, get_memory_directory, get_status, inject_device_fault,
+                             put_values, start_devices, wait_for_repair)
+from outage_faults import enter_network_namespace
+from rack_driver import (EXIT_CORRUPT, EXIT_FULL, EXIT_OTHER, EXIT_UNAVAILABLE, EXIT_USAGE,
+                         is_running, needs_root, wait_until)
+from registry_fixtures import create_certificate
+
+pytestmark = pytest.mark.cores(2)
+
+
+def list_fields(rack, name):
+    return [device[name] for device in get_status(rack)["devices"]]
+
+
+def wait_for_nodes(rack, values):
+    """A restart of all members of a shard fences the nodes, which then rejoin."""
+    key = next(iter(values))
+    for node in range(2):
+        wait_until(lambda: rack.run_command("put", key, input=values[key], node=node,
+                                            check=False).returncode == 0)
+
+
+def test_status_metrics_and_down(make_rack):
+    rack = start_devices(make_rack, 4)
+    wait_for_repair(rack, 4)
+    devices = rack.get_status()["devices"]
+    assert [device["id"] for device in devices] == [0, 1, 2, 3]
+    assert all(is_running(device["pid"]) for device in devices)
+    assert b"DEVICE  STATE" in rack.run_command("status").stdout
+    wait_until(lambda: rack.get_metrics()["rackpool_pool_redundant"] == 1)
+    inject_device_fault(rack, "kill", 3)
+    device = get_status(rack)["devices"][3]
+    assert (device["state"], device["pid"]) == ("failed", None)
+    wait_until(lambda: rack.get_metrics()['rackpool_pool_devices{state="failed"}'] == 1)
+    inject_device_fault(rack, "pause", 2)
+    rack.run_command("down", reap_timeout=0)
+    rack.assert_removed()
+
+
+def test_one_device_is_reported_without_redundancy(make_rack):
+    status = make_rack(1, "16MiB", transport="tcp").get_status()
+    assert status["devices"] == [{"id": 0, "state": "serving", "pid": status["pool"]["pid"]}]
+    assert status["pool"]["is_redundant"] is False
+
+
+@pytest.mark.parametrize("device_count", [2, 3])
+def test_kept_pool_survives_down_and_a_reboot(make_rack, device_count, tmp_path):
+    rack = start_devices(make_rack, device_count)
+    values, pool_id = put_values(rack), rack.get_status()["pool"]["id"]
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    rack.expect_error(EXIT_UNAVAILABLE, "only running devices", "export", tmp_path / "export")
+    rack.expect_error(EXIT_USAGE, f"the existing pool has {device_count} devices", "up", devices=5)
+    rack.expect_error(EXIT_USAGE, "the existing pool has 128", "up", pool_size="64MiB")
+    has_snapshots = (rack.directory / "nodes/device-0.snapshot").exists()
+    # A rack directory on a tmpfs gets no snapshot.
+    for device in range(device_count if has_snapshots else 0):
+        shutil.rmtree(get_memory_directory(rack, device))
+    rack.run_command("up")
+    assert rack.get_status()["pool"]["id"] == pool_id
+    assert_values(rack, values)
+    assert list(rack.directory.glob("nodes/*.snapshot")) == []
+    rack.run_command("export", tmp_path / "export")
+    rack.run_command("erase", "--all")
+    rack.run_command("import", tmp_path / "export")
+    rack.run_command("repair")
+    assert_values(rack, values)
+
+
+def test_restart_of_all_devices_keeps_every_value_despite_one_old_memory(make_rack, tmp_path):
+    rack = start_devices(make_rack, 3)
+    values = put_values(rack)
+    wait_for_repair(rack, 3)
+    subprocess.run(["cp", "-a", get_memory_directory(rack, 0), tmp_path / "old"], check=True)
+    values = put_values(rack)
+    get_token = ("lock", "name", "--", "sh", "-c", "echo $RACKPOOL_FENCING_TOKEN")
+    token = int(rack.run_command(*get_token).stdout)
+    wait_for_repair(rack, 3)
+    rack.run_command("fault", "kill", "--pool")
+    shutil.rmtree(get_memory_directory(rack, 0))
+    subprocess.run(["mv", tmp_path / "old", get_memory_directory(rack, 0)], check=True)
+    rack.run_command("fault", "restart", "--pool")
+    wait_for_repair(rack, 3)
+    wait_for_nodes(rack, {"probe": b""})
+    assert_values(rack, values)
+    assert int(rack.run_command(*get_token).stdout) > token
+
+
+@pytest.mark.xfail(strict=True, reason="the error does not name the lost shard")
+def test_lost_shards_are_named_and_no_key_is_absent(make_rack):
+    rack = start_devices(make_rack, 4)
+    values = put_values(rack, count=24)
+    wait_for_repair(rack, 4)
+    rack.run_command("fault", "kill", "--pool")
+    # The root shard is on devices 0 and 1.
+    for device in (2, 3):
+        inject_device_fault(rack, "erase", device)
+    rack.run_command("fault", "restart", "--pool")
+    lost_shards = wait_until(lambda: get_status(rack)["pool"]["lost_shards"])
+    assert not get_status(rack)["pool"]["is_redundant"]
+    result = rack.run_command("check", check=False)
+    assert result.returncode in (EXIT_CORRUPT, EXIT_UNAVAILABLE)
+    assert any(f"shard {shard}" in result.stderr for shard in lost_shards), result.stderr
+    for key in list(values)[:2]:
+        result = rack.run_command("get", key, check=False)
+        assert result.returncode in (EXIT_CORRUPT, EXIT_UNAVAILABLE) or result.stdout == values[key]
+
+
+def test_pool_without_any_memory_is_replaced(make_rack):
+    rack = start_devices(make_rack, 3)
+    pool_id = rack.get_status()["pool"]["id"]
+    rack.run_command("fault", "kill", "--pool")
+    for device in range(3):
+        inject_device_fault(rack, "erase", device)
+    rack.run_command("fault", "restart", "--pool")
+    wait_for_repair(rack, 3)
+    wait_for_nodes(rack, {"key": b"value"})
+    assert rack.get_status()["pool"]["id"] != pool_id
+
+
+@contextmanager
+def run_etcd(data_directory, certificate, key):
+    """Runs one member with TLS on port 2379."""
+    url = "https://127.0.0.1:2379"
+    with subprocess.Popen(
+            ["etcd", f"--data-dir={data_directory}", f"--listen-client-urls={url}",
+             f"--advertise-client-urls={url}", "--client-cert-auth", "--unsafe-no-fsync",
+             f"--trusted-ca-file={certificate}", f"--cert-file={certificate}", f"--key-file={key}",
+             "--heartbeat-interval=10", "--election-timeout=100"],
+            stderr=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+@needs_root
+def test_pool_serves_without_the_operators_etcd_and_refills_it(make_rack, tmp_path):
+    certificate, key = create_certificate(tmp_path, "etcd")
+    shutil.copy(certificate, tmp_path / "ca.pem")
+    (tmp_path / "client.pem").write_bytes(certificate.read_bytes() + key.read_bytes())
+    with enter_network_namespace():
+        with run_etcd(tmp_path / "first", certificate, key):
+            rack = start_devices(make_rack, 3, etcd="https://127.0.0.1:1,https://127.0.0.1:2379",
+                                 etcd_credentials=tmp_path)
+        wait_until(lambda: not any(list_fields(rack, "reaches_etcd")))
+        values = put_values(rack)
+        with run_etcd(tmp_path / "second", certificate, key):
+            wait_until(lambda: all(list_fields(rack, "reaches_etcd")))
+            inject_device_fault(rack, "restart", 0)
+            wait_until(lambda: get_status(rack)["pool"]["is_redundant"])
+            assert not any(list_fields(rack, "has_etcd_member"))
+            assert_values(rack, values)
+        rack.run_command("down", reap_timeout=0)
+
+
+@needs_root
+def test_devices_on_separate_machines_share_one_settings_file(create_rack, tmp_path):
+    machines = [create_rack() for _ in range(4)]
+    machines[0].run_command("credentials", tmp_path / "credentials")
+    config = tmp_path / "rackpool.toml"
+    config.write_text('[pool]\nnodes = 2\nsize = "128MiB"\nthreads = 1\n'
+                      'credentials = "credentials"\n'
+                      'address = "localhost:7470,127.0.0.2:7470,127.0.0.3:7470"\n')
+    rack = machines[3]
+    with enter_network_namespace():
+        rack.expect_error(EXIT_USAGE, "from 0 to 2", "pool", "--detach", config=config)
+        for device in (2, 0, 1):
+            machines[device].run_command("pool", "--detach", config=config, device=device)
+        for node in range(2):
+            rack.run_command("node", "--detach", config=config, node=node)
+        wait_for_repair(rack, 3)
+        wait_for_nodes(rack, {"probe": b""})
+        values = put_values(rack)
+        # The machine is replaced with a new one.
+        machines[0].run_command("down", reap_timeout=0)
+        machines[0].assert_removed()
+        wait_for_repair(rack, 2)
+        machines[0].run_command("pool", "--detach", config=config, device=0)
+        wait_for_repair(rack, 3)
+        inject_device_fault(machines[1], "erase", 1)
+        wait_for_repair(rack, 2)
+        assert_values(rack, values)
+        rack.run_command("down", reap_timeout=0)
+
+
+@pytest.mark.parametrize("options, exit_code, message", [
+    ({"devices": 0}, EXIT_USAGE, "1 to 64 devices, not 0"),
+    ({"devices": 65}, EXIT_USAGE, "1 to 64 devices, not 65"),
+    ({"transport": "file"}, EXIT_USAGE, "needs --transport tcp"),
+    ({"transport": "native"}, EXIT_USAGE, "needs --transport tcp"),
+    ({"pool_file": "pool"}, EXIT_USAGE, "does not accept --pool-file"),
+    ({"etcd": "127.0.0.1:2379"}, EXIT_USAGE, "is not a URL"),
+    ({"pool_size": "4TiB"}, EXIT_FULL, "available")])
+def test_refused_start_leaves_nothing(create_rack, options, exit_code, message):
+    rack = create_rack()
+    rack.expect_error(exit_code, message, "up", **{"devices": 3, **options})
+    rack.assert_removed()
+
+
+def test_pool_of_one_device_is_kept_apart(make_rack):
+    rack = make_rack(1, "16MiB")
+    rack.expect_error(EXIT_USAGE, "no pool of several devices", "fault", "kill", device=0)
+    rack.expect_error(EXIT_USAGE, "requires --device", "fault", "erase")
+    rack.expect_error(EXIT_USAGE, "need a native pool of one device", "node", "--detach",
+                      pool_address="127.0.0.1:1,127.0.0.1:2", fsdax_device="missing")
+    rack.put_value("key", b"value")
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    rack.expect_error(EXIT_OTHER, "has a pool of one device", "up", devices=3)
+    rack.run_command("up")
+    assert rack.get_value("key") == b"value"
