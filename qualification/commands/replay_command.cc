@@ -61,6 +61,10 @@ class ReplayCommand final : public Command {
         ->required();
     parser.add_option("--transport", transport_, "How nodes reach the pool (default: file)")
         ->check(CLI::IsMember({"file", "native"}));
+    add_number_option(parser, "--devices", options_.device_count,
+                      "Serve the pool from several devices, over TCP")
+        ->check(CLI::Range(1, 64).description(""))
+        ->excludes("--transport");
     parser.add_option("--cache-mode", cache_mode_, "The simulated cache's mode (default: fast)")
         ->check(CLI::IsMember({"fast", "adversarial"}));
     add_size_option(parser, "--cache-size", options_.cache_bytes,

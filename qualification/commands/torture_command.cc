@@ -68,6 +68,7 @@ class TortureCommand : public Command {
       location_.rack_directory = global_options.rack_directory;
       options_.location = location_;
     }
+    if (options_.device_count > 1 && transport_option_->count() == 0) transport_ = "tcp";
     if (transport_ == "tcp") options_.transport = daemon::Transport::tcp;
     if (transport_ == "native") options_.transport = daemon::Transport::native;
     if (fault_names_.empty()) fault_names_ = {is_recording ? "none" : "all"};
@@ -132,9 +133,14 @@ class TortureCommand : public Command {
         add_size_option(parser, "--segment-size", pool.segment_bytes, "Default: suits the pool"),
         add_duration_option(parser, "--renew-deadline", pool.renew_deadline,
                             "How long a node may lag before it is fenced"),
-        parser.add_option("--transport", transport_, "How nodes reach the pool")
-            ->check(CLI::IsMember({"file", "tcp", "native"}))
+        add_number_option(parser, "--devices", options_.device_count,
+                          "Devices of the pool, over TCP")
+            ->check(CLI::Range(1U, daemon::kMaxDeviceCount).description(""))
             ->capture_default_str(),
+        transport_option_ =
+            parser.add_option("--transport", transport_, "How nodes reach the pool")
+                ->check(CLI::IsMember({"file", "tcp", "native"}))
+                ->capture_default_str(),
         parser.add_option("--cache-mode", cache_mode_, "The nodes' simulated caches")
             ->check(CLI::IsMember({"adversarial", "fast"}))
             ->capture_default_str()};
@@ -158,6 +164,7 @@ class TortureCommand : public Command {
     const auto is_possible = [&](FaultKind kind) {
       if (is_recording) return kind <= FaultKind::leave;
       if (kind == FaultKind::executor) return options_.has_own_executor();
+      if (kind == FaultKind::device) return options_.has_own_replicas();
       return kind != FaultKind::pool_restart || options_.has_own_pool_process();
     };
     for (const std::string& name : fault_names_) {
@@ -190,6 +197,7 @@ class TortureCommand : public Command {
   PoolLocation location_;
   std::vector<std::string> fault_names_;
   std::string transport_ = "file";
+  CLI::Option* transport_option_ = nullptr;
   std::string cache_mode_ = "adversarial";
   bool is_reference_ = false;
   std::filesystem::path report_path_;

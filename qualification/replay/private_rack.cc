@@ -11,17 +11,22 @@ namespace rackpool::replay {
 
 PrivateRack::~PrivateRack() {
   pool_process_ = {};
+  devices_.reset();
   std::error_code error;
   if (!directory_.empty()) std::filesystem::remove_all(directory_, error);
 }
 
 Status PrivateRack::create_rack(const std::filesystem::path& parent_directory,
-                                const PoolOptions& options) {
+                                const PoolOptions& options, std::uint32_t device_count) {
   std::string directory = parent_directory / "rackpool-replay-XXXXXX";
   if (::mkdtemp(directory.data()) == nullptr) {
     return make_system_error(concatenate("cannot create a directory in ", parent_directory));
   }
   directory_ = directory;
+  if (device_count > 1) {
+    devices_ = std::make_unique<DeviceRack>();
+    return devices_->start_devices(directory_, options, device_count);
+  }
   RACKPOOL_ASSIGN(pool_file, create_unnamed_pool(options));
   pool_file_ = std::move(pool_file);
   const std::string target = concatenate("/proc/self/fd/", pool_file_.get());

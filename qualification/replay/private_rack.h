@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "core/base/file_descriptor.h"
+#include "qualification/replay/device_rack.h"
 #include "rackpool/pool.h"
 #include "tools/rack/process.h"
 
@@ -19,9 +20,12 @@ class PrivateRack {
 
   // Call it once. The pool's memory is allocated here, as hardware's is, and not at its first use.
   [[nodiscard]] Status create_rack(const std::filesystem::path& parent_directory,
-                                   const PoolOptions& options);
+                                   const PoolOptions& options, std::uint32_t device_count = 1);
   // Returns an unnamed file of at least `size` bytes in the same kind of memory as the pool.
   [[nodiscard]] Result<FileDescriptor> create_memory_file(std::uint64_t size) const;
+
+  // Requires several devices.
+  [[nodiscard]] const DeviceRack& get_devices() const { return *devices_; }
 
   // Valid in this process and in its children.
   [[nodiscard]] PoolLocation get_location() const { return {.rack_directory = directory_}; }
@@ -34,6 +38,7 @@ class PrivateRack {
   FileDescriptor pool_file_;
   // That of a native pool. It dies with this process.
   ChildProcess pool_process_;
+  std::unique_ptr<DeviceRack> devices_;
 };
 
 }  // namespace rackpool::replay

@@ -48,8 +48,10 @@ std::uint64_t get_index_capacity(const Workload& workload) {
 
 class Coordinator {
  public:
-  Coordinator(Context& context, Inspector& inspector, const SignalGuard& signal_guard)
+  Coordinator(Context& context, const PrivateRack& rack, Inspector& inspector,
+              const SignalGuard& signal_guard)
       : context_(context),
+        rack_(rack),
         workload_(context.workload),
         state_(context.state),
         inspector_(inspector),
@@ -119,13 +121,25 @@ class Coordinator {
     state_.set_phase(Phase::run);
     RACKPOOL_TRY(poll_pool());
     for (const Fault& fault : workload_.faults) {
+      RACKPOOL_TRY(run_device_faults(fault.time));
       RACKPOOL_TRY(poll_until(fault.time));
       RACKPOOL_TRY(inject_fault(fault));
       // A fork is slow enough that many restarts in a row would delay an observation.
       if (fault.kind == FaultKind::restart) RACKPOOL_TRY(poll_pool());
     }
+    RACKPOOL_TRY(run_device_faults(workload_.duration));
     RACKPOOL_TRY(poll_until(workload_.duration));
     observations_.cpu_time = processes_.get_cpu_time() - initial_cpu_time;
+    return {};
+  }
+
+  Status run_device_faults(Duration end_time) {
+    for (const std::vector<DeviceFault>& faults = workload_.device_faults;
+         device_fault_count_ < faults.size() && faults[device_fault_count_].time <= end_time;) {
+      const DeviceFault& fault = faults[device_fault_count_++];
+      RACKPOOL_TRY(poll_until(fault.time));
+      RACKPOOL_TRY(rack_.get_devices().request_fault(fault.kind, fault.device_id));
+    }
     return {};
   }
 
@@ -273,6 +287,7 @@ class Coordinator {
   }
 
   Context& context_;
+  const PrivateRack& rack_;
   const Workload& workload_;
   SharedState& state_;
   Inspector& inspector_;
@@ -284,6 +299,8 @@ class Coordinator {
   Observations observations_;
   // For each node, the first start of the workload that its current process was given.
   std::vector<std::size_t> first_start_indexes_;
+  // Those that have been injected.
+  std::size_t device_fault_count_ = 0;
   // From the latest poll.
   std::uint64_t unfree_bytes_ = 0;
 };
@@ -293,23 +310,30 @@ class Coordinator {
 Result<nlohmann::ordered_json> replay_workload(const Workload& workload,
                                                const ReplayOptions& options) {
   const SignalGuard signal_guard;
+  for (const DeviceFault& fault : workload.device_faults) {
+    if (options.device_count >= 3 && fault.device_id < options.device_count) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("a fault of device ", fault.device_id, " needs --devices ",
+                                  std::max(fault.device_id + 1, 3U), " or more"));
+  }
   PrivateRack rack;
-  RACKPOOL_TRY(
-      rack.create_rack(options.parent_directory, {.pool_bytes = workload.pool_bytes,
-                                                  .node_count = workload.node_count,
-                                                  .application_count = 1,
-                                                  .index_capacity = get_index_capacity(workload),
-                                                  .renew_deadline = options.renew_deadline,
-                                                  .cache_mode = options.cache_mode,
-                                                  .round_trip_latency = options.round_trip_latency,
-                                                  .is_native = options.is_native}));
+  RACKPOOL_TRY(rack.create_rack(options.parent_directory,
+                                {.pool_bytes = workload.pool_bytes,
+                                 .node_count = workload.node_count,
+                                 .application_count = 1,
+                                 .index_capacity = get_index_capacity(workload),
+                                 .renew_deadline = options.renew_deadline,
+                                 .cache_mode = options.cache_mode,
+                                 .round_trip_latency = options.round_trip_latency,
+                                 .is_native = options.is_native},
+                                options.device_count));
   RACKPOOL_ASSIGN(inspector, Inspector::open(rack.get_location()));
   Context context(workload, options, rack.get_location());
   if (options.has_memcpy_peer) {
     RACKPOOL_ASSIGN(file, rack.create_memory_file(MemcpyPeer::get_required_bytes(workload)));
     context.memcpy_peer.emplace(workload, file);
   }
-  return Coordinator(context, inspector, signal_guard).run_replay();
+  return Coordinator(context, rack, inspector, signal_guard).run_replay();
 }
 
 }  // namespace rackpool::replay

@@ -20,6 +20,8 @@ struct ReplayOptions {
   // (journal/decisions/replay.md).
   bool has_memcpy_peer = false;
   bool is_native = false;
+  // Several devices serve the pool over TCP.
+  std::uint32_t device_count = 1;
 };
 
 // Returns the report that docs/replay.md describes. It forks, so the calling process must have one

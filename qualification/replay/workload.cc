@@ -255,7 +255,24 @@ class WorkloadParser {
     workload_.index_loads.push_back(load);
   }
 
+  void parse_device_fault(Record& record) {
+    constexpr std::uint64_t kMaxDeviceId = 63;
+    DeviceFault fault{take_event_time(record),
+                      static_cast<std::uint32_t>(record.take_integer("device", 0, kMaxDeviceId)),
+                      record.take_keyword("kind")};
+    if (fault.kind != "erase" &&
+        (fault.kind == "delay" || std::ranges::count(kFaultNames, fault.kind) == 0)) {
+      reject_line("a device's kind must be kill, restart, pause, resume, cut, heal or erase, not ",
+                  json(fault.kind));
+    }
+    workload_.device_faults.push_back(std::move(fault));
+  }
+
   void parse_fault(Record& record) {
+    if (record.get_remaining_fields().contains("device") &&
+        !record.get_remaining_fields().contains("node")) {
+      return parse_device_fault(record);
+    }
     Fault fault{take_event_time(record), take_node(record)};
     const std::string kind = record.take_keyword("kind");
     const auto* const name = std::ranges::find(kFaultNames, kind);

@@ -70,6 +70,13 @@ struct Fault {
   std::size_t preceding_start_count = 0;
 };
 
+struct DeviceFault {
+  Duration time{};
+  std::uint32_t device_id = 0;
+  // As in `rackpool fault`.
+  std::string kind;
+};
+
 // Events are in time order, and none is later than `duration`.
 struct Workload {
   std::uint32_t node_count = 0;
@@ -80,6 +87,7 @@ struct Workload {
   std::vector<Start> starts;
   std::vector<IndexLoad> index_loads;
   std::vector<Fault> faults;
+  std::vector<DeviceFault> device_faults;
   // One for each distinct field name that the parser ignored.
   std::vector<std::string> warnings;
 };

@@ -32,6 +32,10 @@ Status validate_options(const RunOptions& options, bool is_whole_rack) {
     return make_error(ErrorCode::invalid_argument,
                       "the fault executor needs --transport file or native");
   }
+  if (options.faults.has_kind(FaultKind::device) && !options.has_own_replicas())
+    return make_error(ErrorCode::invalid_argument, "the fault device needs --devices 3 or more");
+  if (options.device_count > 1 && options.transport != daemon::Transport::tcp)
+    return make_error(ErrorCode::invalid_argument, "--devices needs --transport tcp");
   if (!options.faults.has_kind(FaultKind::quarter_rack) &&
       !options.faults.has_kind(FaultKind::whole_rack)) {
     return {};
@@ -92,7 +96,8 @@ Result<Report> run_in_directory(RunOptions options, std::optional<off_t> retaine
   const daemon::RackLayout rack{options.history_directory / "rack"};
   const daemon::Settings settings{.pool = make_pool_options(options),
                                   .transport = options.transport,
-                                  .listen_address = "127.0.0.1:0"};
+                                  .listen_address = "127.0.0.1:0",
+                                  .device_count = options.device_count};
   options.location = {.rack_directory = rack.directory};
   const Status started = options.transport != daemon::Transport::file
                              ? rack::start_pool_process(rack, settings, rack::StartMode::detached)

@@ -47,7 +47,14 @@ def test_rack_keeps_every_promise(tmp_path, transport, node_count):
     assert {check["result"] for check in report["checks"].values()} == {"ok"}
     missing_faults = [kind for kind, count in report["faults"].items() if count == 0]
     impossible_faults = {"file": ["pool-restart"], "tcp": ["executor"], "native": []}
-    assert missing_faults == impossible_faults[transport]
+    assert missing_faults == impossible_faults[transport] + ["device"]
+
+
+@pytest.mark.cores(6)
+def test_rack_of_several_devices_keeps_every_promise(tmp_path):
+    report = expect_pass(tmp_path / "report.json", "--nodes", min(8, 2 * CORE_COUNT), "--devices",
+                         4, "--duration", "15s", "--operations-per-s", OPERATIONS_PER_S // 4)
+    assert [kind for kind, count in report["faults"].items() if count == 0] == ["executor"]
 
 
 @pytest.mark.parametrize("transport", ["file", "tcp"])

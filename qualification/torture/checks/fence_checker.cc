@@ -23,6 +23,8 @@ class FenceChecker {
       if (fault.injection_start == kMaxTimestamp) continue;
       if (fault.kind == FaultKind::whole_rack) {
         outages_.emplace(fault.injection_start, find_outage_end(fault));
+      } else if (fault.kind == FaultKind::device) {
+        failovers_.emplace(fault.injection_start, fault.injection_end);
       } else if (fault.kind < FaultKind::quarter_rack || fault.kind >= FaultKind::external) {
         faults_by_node_[fault.node].push_back(&fault);
       }
@@ -74,9 +76,20 @@ class FenceChecker {
     return std::clamp(first_join, outage.heal_start, outage.heal_end + lease_ns_);
   }
 
+  // The time of a failover counts against no lease.
+  [[nodiscard]] Timestamp get_failover_duration(Timestamp start, Timestamp end) const {
+    Timestamp duration = 0;
+    for (const auto& [failover_start, failover_end] : failovers_) {
+      if (failover_start < end && failover_end > start)
+        duration += std::min(end, failover_end) - std::max(start, failover_start);
+    }
+    return duration;
+  }
+
   // Returns for how long `fault` lasted while the whole rack had not failed.
   [[nodiscard]] Timestamp get_duration_outside_outages(const Fault& fault) const {
-    Timestamp duration = fault.heal_start - fault.injection_end;
+    Timestamp duration = fault.heal_start - fault.injection_end -
+                         get_failover_duration(fault.injection_end, fault.heal_start);
     for (const Fault& outage : timeline_.get_faults()) {
       if (outage.kind != FaultKind::whole_rack) continue;
       duration -= std::max<Timestamp>(std::min(fault.heal_start, outage.heal_end) -
@@ -97,7 +110,9 @@ class FenceChecker {
         return get_duration_outside_outages(fault) >= lease_ns_;
       case FaultKind::stall:
       case FaultKind::external_outage:
-        return fault.heal_start - fault.injection_end >= lease_ns_;
+        return fault.heal_start - fault.injection_end -
+                   get_failover_duration(fault.injection_end, fault.heal_start) >=
+               lease_ns_;
       default:
         return false;
     }
@@ -179,6 +194,7 @@ class FenceChecker {
         start = std::max(start, outage_end);
       }
     }
+    start += get_failover_duration(start, unfinished_at);
     if (finished_by != kMaxTimestamp) {
       report_.count_cases(check);
       max_time = std::max(max_time, Duration(finished_by - start));
@@ -195,6 +211,8 @@ class FenceChecker {
   std::unordered_map<std::uint16_t, std::vector<const Fault*>> faults_by_node_;
   // The end of each outage of the whole rack, by its start.
   std::map<Timestamp, Timestamp> outages_;
+  // The same for the failovers of devices.
+  std::map<Timestamp, Timestamp> failovers_;
 };
 
 }  // namespace

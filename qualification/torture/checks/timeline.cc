@@ -90,7 +90,7 @@ bool Timeline::is_damage_possible(const Record& write, Timestamp time) const {
 bool Timeline::has_executor_failure(Timestamp start, Timestamp end) const {
   return std::ranges::any_of(faults_, [&](const Fault& fault) {
     return (fault.kind == FaultKind::executor || fault.kind == FaultKind::pool_restart ||
-            fault.kind >= FaultKind::external) &&
+            fault.kind == FaultKind::device || fault.kind >= FaultKind::external) &&
            fault.injection_start <= end && fault.heal_end >= start - kMaxExposureNs;
   });
 }

@@ -5,6 +5,7 @@
 
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
+#include "qualification/torture/control/device_faults.h"
 #include "qualification/torture/control/final_audit.h"
 #include "qualification/torture/load/payload.h"
 #include "rackpool/node.h"
@@ -139,8 +140,12 @@ Status MachineRun::start_nodes() {
 }
 
 Status MachineRun::inject_faults() {
-  const auto restart_pool = [this]() -> Status {
-    RACKPOOL_TRY(rack::restart_pool_process({get_checked(options_.location).rack_directory}));
+  const daemon::RackLayout rack{get_checked(options_.location).rack_directory};
+  DeviceFaults device_faults(rack, options_.device_count, history_, options_.faults.seed);
+  if (options_.faults.has_kind(FaultKind::device)) device_faults.start();
+  const auto restart_pool = [&]() -> Status {
+    RACKPOOL_TRY(options_.device_count > 1 ? device_faults.restart_all_devices()
+                                           : rack::restart_pool_process(rack));
     RACKPOOL_ASSIGN(inspector, Inspector::open(get_checked(options_.location)));
     inspector_ = std::move(inspector);
     return {};
@@ -148,11 +153,12 @@ Status MachineRun::inject_faults() {
   const auto check_load_running = [this] {
     return is_duration_over ? make_error(ErrorCode::io_error, "ended by SIGUSR1") : check_running();
   };
-  return FaultSchedule(
-             {supervisor_, injector_, observer_, history_, options_.history_directory,
-              get_checked(options_.location).rack_directory, check_load_running, restart_pool},
-             options_.faults)
-      .run(options_.duration);
+  RACKPOOL_TRY(
+      FaultSchedule({supervisor_, injector_, observer_, history_, options_.history_directory,
+                     rack.directory, check_load_running, restart_pool},
+                    options_.faults)
+          .run(options_.duration));
+  return device_faults.stop();
 }
 
 Status MachineRun::read_cold_source() {

@@ -7,6 +7,7 @@
 #include "qualification/torture/control/fault_schedule.h"
 #include "qualification/torture/load/workload.h"
 #include "services/daemon/settings.h"
+#include "services/device/device_status.h"
 
 namespace rackpool::torture {
 
@@ -23,9 +24,13 @@ struct RunOptions {
   // A zero `pool_bytes` selects a pool small enough for constant reuse.
   PoolOptions pool{.cache_mode = CacheMode::adversarial};
   daemon::Transport transport = daemon::Transport::file;
+  std::uint32_t device_count = 1;
 
   [[nodiscard]] bool has_own_pool_process() const {
     return !location && transport != daemon::Transport::file;
+  }
+  [[nodiscard]] bool has_own_replicas() const {
+    return !location && device_count >= device::kMinReplicatedDeviceCount;
   }
   [[nodiscard]] bool has_own_executor() const {
     return !location && transport != daemon::Transport::tcp;

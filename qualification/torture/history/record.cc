@@ -44,10 +44,10 @@ constexpr std::array kOutcomeNames{
     "wrong_bytes", "wrong_tenant", "output_not_zeroed", "aborted"};
 static_assert(kOutcomeNames.size() == static_cast<std::size_t>(Outcome::aborted) + 1);
 
-constexpr std::array kFaultNames{"kill",         "pause",          "stall",        "cut",
-                                 "delay",        "scribble",       "stuck-reader", "leave",
-                                 "quarter-rack", "whole-rack",     "pool-restart", "executor",
-                                 "external",     "external-outage"};
+constexpr std::array kFaultNames{"kill",         "pause",      "stall",          "cut",
+                                 "delay",        "scribble",   "stuck-reader",   "leave",
+                                 "quarter-rack", "whole-rack", "pool-restart",   "executor",
+                                 "device",       "external",   "external-outage"};
 static_assert(kFaultNames.size() == static_cast<std::size_t>(FaultKind::external_outage) + 1);
 
 }  // namespace

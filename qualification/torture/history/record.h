@@ -128,11 +128,13 @@ enum class FaultKind : std::uint8_t {
   pool_restart,
   // The executor of a `file` or `native` pool is killed or paused, which must fence no node.
   executor,
+  // One device fails, which must fence no node. The record ends once the pool answers again.
+  device,
   // Injected by another program. It may cause a fence; an outage must cause one.
   external,
   external_outage,
 };
-inline constexpr std::size_t kInjectedFaultKindCount = 12;
+inline constexpr std::size_t kInjectedFaultKindCount = 13;
 
 struct Record {
   Timestamp start = 0;
