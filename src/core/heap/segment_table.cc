@@ -166,8 +166,9 @@ std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample,
   const std::uint64_t segment_count = layout_.geometry.segment_count;
   std::uint64_t first = to_integer(get_node_id(port_.get_incarnation())) * segment_count /
                         layout_.parameters.node_count % segment_count;
-  // In a pool that is nearly full, every segment has been used.
-  const bool prefers_own_part = candidates.size() > sample.size() / 8;
+  // In a pool that is nearly full, every segment has been used. On several devices, random segments
+  // spread a layer's pages over all of them.
+  const bool prefers_own_part = candidates.size() > sample.size() / 8 && !port_.has_shards();
   std::vector<std::uint64_t> words;
   for (std::uint64_t count = 256; prefers_own_part && count <= kMaxSearchCount; count *= 4) {
     words.resize(std::min(count, segment_count - first));

@@ -22,7 +22,8 @@ bool may_be_lost(const Layout& layout, const Probe& probe, PairWords words) {
           is_bucket_damaged(layout, probe.buckets.lines[1], words.last<kWordsPerLine>()));
 }
 
-tl::unexpected<Error> make_loss_error() {
+tl::unexpected<Error> make_loss_error(const Port& port) {
+  if (const Error* const loss = port.get_shard_loss()) return tl::unexpected(*loss);
   return make_error(ErrorCode::corrupt,
                     "a slot that may be this key's is damaged or has lost its memory; "
                     "publish the key without a condition, or run 'rackpool repair'");

@@ -6,6 +6,7 @@
 // journal/bugs/lost-index-memory.md.
 #pragma once
 
+#include "core/fabric/port.h"
 #include "core/index/slot.h"
 #include "rackpool/result.h"
 
@@ -47,6 +48,6 @@ inline constexpr Slot kLostSlot{std::uint64_t{1} << 40};
 // malformed. For a page that is an eviction.
 [[nodiscard]] bool may_be_lost(const Layout& layout, const Probe& probe, PairWords words);
 
-[[nodiscard]] tl::unexpected<Error> make_loss_error();
+[[nodiscard]] tl::unexpected<Error> make_loss_error(const Port& port);
 
 }  // namespace rackpool

@@ -5,7 +5,7 @@
 namespace rackpool {
 
 void DamageReporter::report(PoolOffset offset, std::uint64_t size, std::string_view subject) const {
-  if (!port_.confirm_round_trips()) return;
+  if (!port_.confirm_round_trips() || port_.get_shard_loss() != nullptr) return;
   RACKPOOL_EVENT(damage_detected);
   handler_(offset, size,
            concatenate("the ", subject, " of ", size, " bytes at pool offset ", to_integer(offset),
@@ -18,6 +18,7 @@ void DamageReporter::report(Slot slot) const {
 }
 
 tl::unexpected<Error> DamageReporter::make_error(Slot slot) const {
+  if (const Error* const loss = port_.get_shard_loss()) return tl::unexpected(*loss);
   report(slot);
   return rackpool::make_error(
       ErrorCode::corrupt, concatenate("the object at pool offset ", to_integer(slot.get_offset()),

@@ -64,7 +64,7 @@ void IndexReader::describe_failures() {
   for (const auto& [lookup, kind, slot, bucket] : std::exchange(failures_, {})) {
     if (bucket) {
       damage_.report(*bucket, kLineBytes, "index bucket");
-      lookup->result = make_loss_error();
+      lookup->result = make_loss_error(port_);
     } else if (!slot.is_empty()) {
       lookup->result = damage_.make_error(slot);
     } else {

@@ -54,11 +54,14 @@ Status check_pool_history(Link& link, const Layout& layout, Epoch seen_epoch) {
   return make_lost_epoch_error();
 }
 
-tl::unexpected<Error> make_fenced_error(Incarnation incarnation) {
+tl::unexpected<Error> make_fenced_error(const Port& port) {
   RACKPOOL_EVENT(fence_reported);
+  const Incarnation incarnation = port.get_incarnation();
+  const Error* const loss = port.get_shard_loss();
   return make_error(ErrorCode::fenced,
                     concatenate("node ", to_integer(get_node_id(incarnation)), " (incarnation ",
-                                to_integer(incarnation), ") is fenced"));
+                                to_integer(incarnation), ") is fenced",
+                                loss != nullptr ? ": " + loss->message : ""));
 }
 
 Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimePoint attach_time)

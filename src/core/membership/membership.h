@@ -39,7 +39,7 @@ struct Attachment {
 // `seen_epoch`, which an earlier incarnation of this node adopted.
 [[nodiscard]] Status check_pool_history(Link& link, const Layout& layout, Epoch seen_epoch);
 
-[[nodiscard]] tl::unexpected<Error> make_fenced_error(Incarnation incarnation);
+[[nodiscard]] tl::unexpected<Error> make_fenced_error(const Port& port);
 
 class Membership {
  public:

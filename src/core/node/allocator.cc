@@ -38,11 +38,15 @@ Status Allocator::add_draft(const AllocationRequest& request) {
     return {};
   }
   remove_draft(request.bytes);
-  if (!port_.is_attached()) return make_fenced_error(port_.get_incarnation());
+  if (!port_.is_attached()) return make_fenced_error(port_);
   return refuse_allocation(request.bytes);
 }
 
 Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_duration) {
+  // The reader of a page that does not fit is served uncached.
+  if (const Error* const loss = port_.get_shard_loss())
+    return make_error(request.kind == ObjectKind::page ? ErrorCode::full : loss->code,
+                      loss->message);
   if (RACKPOOL_MUTANT(wait_inside_section)) request.may_wait = true;
   // A value waits through several failures in a row, each of which stalls the grace period until
   // its fence. A page does not: its reader is better served uncached. Sleeps are counted as well as
@@ -61,7 +65,7 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
     if (heap_.has_capacity(request.kind, request.bytes)) return {};
     const Shortage shortage = open_segment(request);
     if (shortage == Shortage::none) return {};
-    if (!port_.confirm_round_trips()) return make_fenced_error(port_.get_incarnation());
+    if (!port_.confirm_round_trips()) return make_fenced_error(port_);
 
     RACKPOOL_EVENT(allocation_under_pressure);
     const bool awaits_cleaning = is_value && shortage <= Shortage::needs_compaction;
@@ -201,7 +205,7 @@ tl::unexpected<Error> Allocator::refuse_over_quota(std::string_view tenant,
   // In a read section, malloc could wait for a lock that a starved thread holds.
   is_fragmented_ = SpaceEstimate(layout_, table_, runtime_.get_random(), get_thread_arena())
                        .is_fragmented(block_bytes);
-  if (!port_.is_attached()) return make_fenced_error(port_.get_incarnation());
+  if (!port_.is_attached()) return make_fenced_error(port_);
   return refuse_allocation(
       block_bytes, concatenate("the pool is full for tenant '", tenant, "', whose quota is ",
                                layout_.parameters.tenant_quota_percent,

@@ -66,6 +66,7 @@ Duration ExpiryJob::run_step() {
 }
 
 bool ExpiryJob::should_take_part(TimePoint now) {
+  if (member_.port.get_shard_loss() != nullptr) return false;
   if (const std::uint64_t value = member_.signals.get_value(Signal::expiry);
       std::exchange(signal_value_, value) != value || has_backlog_)
     active_time_ = now + kActiveDuration;

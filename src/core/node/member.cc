@@ -76,6 +76,9 @@ void Member::start(std::function<void(const char* reason)> on_detached,
       .on_cleaning_interrupted = std::bind_front(&CleaningJob::add_bound_destination, &cleaning),
       .continue_recount = [this] { return tenant_recount.run_step(membership.is_ticker()); },
   });
+  // These jobs change the heap and the index.
+  const bool is_read_only = port.get_shard_loss() != nullptr;
+  if (is_read_only) audit.stop();
   membership.start({
       .on_renewal =
           [this, on_fence_logged = std::move(on_fence_logged)](std::span<WordOperation> renewal) {
@@ -90,6 +93,7 @@ void Member::start(std::function<void(const char* reason)> on_detached,
       .on_damage = [this](PoolOffset offset,
                           std::string_view subject) { damage.report(offset, kWordBytes, subject); },
   });
+  if (is_read_only) return;
   cleaning.start([this] { audit.request_work(PendingRecoveryWork::segments); });
   sealing.start(enqueue_segments);
   recovery.start({
@@ -159,7 +163,7 @@ void Member::leave() {
     const PendingRecoveryWork pending_work =
         std::max(audit.get_pending_work(), cleaning.finish_cleaning());
     heap.run_exclusively([&](bool is_settled) {
-      if (is_settled && tenant_accounts.close_accounts())
+      if (is_settled && port.get_shard_loss() == nullptr && tenant_accounts.close_accounts())
         RecoveryState(port, layout).record_departure(pending_work);
       membership.stop();
       const Incarnation incarnation = port.get_incarnation();

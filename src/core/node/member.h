@@ -63,7 +63,7 @@ struct Member {
 
   [[nodiscard]] NodeId get_id() const { return get_node_id(port.get_incarnation()); }
   [[nodiscard]] tl::unexpected<Error> make_fenced_error() const {
-    return rackpool::make_fenced_error(port.get_incarnation());
+    return rackpool::make_fenced_error(port);
   }
   [[nodiscard]] Status check_attached() {
     if (port.is_attached()) [[likely]] {

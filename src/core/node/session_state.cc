@@ -75,9 +75,12 @@ void SessionState::begin_read() {
   if (is_attached && is_complete) [[likely]] {
     return {};
   }
-  const auto error = is_attached
-                         ? RetryLimit::make_timeout_error(RetryLimit::get_timeout(member_->layout))
-                         : member_->make_fenced_error();
+  auto error = is_attached
+                   ? RetryLimit::make_timeout_error(RetryLimit::get_timeout(member_->layout))
+                   : member_->make_fenced_error();
+  // A read-only pool cannot erase the expired values that a lookup finds.
+  if (is_attached && port.get_shard_loss() != nullptr)
+    error = tl::unexpected(*port.get_shard_loss());
   for (Lookup& lookup : lookups) {
     if (!RACKPOOL_MUTANT(keep_fenced_output)) std::ranges::fill(lookup.output, std::byte{0});
     lookup.result = error;

@@ -52,9 +52,17 @@ bool needs_object(const Write& write) {
   return write.kind == Write::Kind::put || needs_tombstone(write);
 }
 
+// The allocator makes the same check for puts.
+Status check_writable(const Port& port) {
+  if (port.get_shard_loss() == nullptr) [[likely]] {
+    return {};
+  }
+  return make_loss_error(port);
+}
+
 Status check_attached(Port& port) {
   if (port.is_attached()) return {};
-  return make_fenced_error(port.get_incarnation());
+  return make_fenced_error(port);
 }
 
 }  // namespace
@@ -167,6 +175,7 @@ Result<Version> SessionWriter::put_value(const Key& key, Bytes value,
 
 Status SessionWriter::erase_value(const Key& key, const std::optional<Version>& expected) {
   port_.register_thread();
+  RACKPOOL_TRY(check_writable(port_));
   RACKPOOL_TRY(check_key(ObjectKind::value, key));
   quota_.begin_writes();
   TenantAccount& account = quota_.get_account(get_tenant_id(layout_, key.tenant));
@@ -180,6 +189,7 @@ Status SessionWriter::erase_value(const Key& key, const std::optional<Version>& 
 }
 
 Status SessionWriter::erase_expired_values(std::span<const Key> keys) {
+  RACKPOOL_TRY(check_writable(port_));
   for (bool is_complete = true; !keys.empty();) {
     const std::size_t count = std::min(keys.size(), kMaxGroupSize);
     std::vector<Publish> publishes(count);
@@ -245,6 +255,7 @@ Result<Version> SessionWriter::insert_page(const Key& key, Bytes page, bool may_
 
 Status SessionWriter::erase_page(const Key& key) {
   port_.register_thread();
+  RACKPOOL_TRY(check_writable(port_));
   RACKPOOL_TRY(check_key(ObjectKind::page, key));
   Commit commit{Probe(layout_, ObjectKind::page, key), Slot()};
   objects_.begin_commit();
@@ -407,6 +418,7 @@ Status SessionWriter::put_atomic(std::span<Write> writes) {
 }
 
 Status SessionWriter::prepare_atomic(std::span<Write> writes) {
+  RACKPOOL_TRY(check_writable(port_));
   if (writes.size() > kMaxAtomicWriteCount) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate("the atomic publish has ", writes.size(),
@@ -531,9 +543,8 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
   }
   if (outcome == Outcome::unknown) {
     RACKPOOL_EVENT(outcome_unknown_reported);
-    return make_error(ErrorCode::outcome_unknown,
-                      make_fenced_error(port_.get_incarnation()).value().message +
-                          "; the write took effect once or never");
+    return make_error(ErrorCode::outcome_unknown, make_fenced_error(port_).value().message +
+                                                      "; the write took effect once or never");
   }
   if (!RACKPOOL_MUTANT(skip_write_attachment_check)) RACKPOOL_TRY(check_attached(port_));
   switch (outcome) {
@@ -547,7 +558,7 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
       return make_error(ErrorCode::corrupt,
                         "the key's current version is damaged; overwrite it without a condition");
     case Outcome::lost:
-      return make_loss_error();
+      return make_loss_error(port_);
     case Outcome::not_found:
       return make_error(ErrorCode::not_found);
     case Outcome::index_full:
@@ -563,7 +574,7 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
                                     layout_.parameters.tenant_quota_percent, "% or ",
                                     compute_max_key_count(layout_.parameters), " keys"));
     default:
-      return make_fenced_error(port_.get_incarnation());
+      return make_fenced_error(port_);
   }
 }
 

@@ -35,6 +35,7 @@ template <typename Update>
 void PageUsage::update_word(PoolOffset offset, std::uint64_t word, Update update) {
   // Each failure is another node's success, with an update of the same kind.
   constexpr int kMaxAttemptCount = 16;
+  if (port_.get_shard_loss() != nullptr) return;
   for (int attempt = 0; attempt < kMaxAttemptCount && update(word) != word; ++attempt) {
     const std::uint64_t seen = port_.compare_exchange(offset, word, update(word));
     if (std::exchange(word, seen) == seen) return;

@@ -40,6 +40,7 @@ class ShardedPool::CheckedLink final : public Link {
   void write_lines(std::span<const LineWrite> writes) override { link_->write_lines(writes); }
   void revoke(std::span<const Incarnation> incarnations) override { link_->revoke(incarnations); }
   void detach() override { link_->detach(); }
+  [[nodiscard]] const Error* get_shard_loss() const override { return link_->get_shard_loss(); }
   [[nodiscard]] bool has_shards() const override { return true; }
   [[nodiscard]] bool has_network_latency() const override { return true; }
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {
@@ -79,12 +80,12 @@ class ShardedPool::CheckedFabric final : public EmulatedFabric {
         runtime_(std::make_shared<SimulatedRuntime>(pool.scheduler_,
                                                     *pool.scheduler_.get_current_task().process,
                                                     pool.random_.draw_bits())) {
-    while (!fabric_) {
+    while (true) {
       fabric_ = shard::open_sharded_fabric(
-                    *runtime_, [this](std::uint64_t) { return create_channel(); },
-                    pool.map_.device_count, std::chrono::hours(1))
-                    .value_or(nullptr);
-      if (!fabric_) pool.scheduler_.sleep_for(std::chrono::milliseconds(10));
+          *runtime_, [this](std::uint64_t) { return create_channel(); }, pool.map_.device_count,
+          std::chrono::hours(1));
+      if (!has_error(fabric_, ErrorCode::unavailable)) return;
+      pool.scheduler_.sleep_for(std::chrono::milliseconds(10));
     }
   }
 
@@ -98,7 +99,7 @@ class ShardedPool::CheckedFabric final : public EmulatedFabric {
     prepared.make_first_record_word = [word = first_record_word] { return word; };
     const auto incarnation = std::make_shared<Incarnation>();
     next_attach_ = {options.node_id, incarnation};
-    RACKPOOL_ASSIGN(link, fabric_->attach(prepared));
+    RACKPOOL_ASSIGN(link, (*fabric_)->attach(prepared));
     *incarnation = link->get_incarnation();
     pool_.checker_.report_attachment(*incarnation);
     if (link->get_loss_flag()->load()) pool_.checker_.report_detachment(*incarnation);
@@ -108,12 +109,13 @@ class ShardedPool::CheckedFabric final : public EmulatedFabric {
   }
 
   Result<std::unique_ptr<Link>> open_inspection_link() override {
-    RACKPOOL_ASSIGN(link, fabric_->open_inspection_link());
+    if (!fabric_) return tl::unexpected(fabric_.error());
+    RACKPOOL_ASSIGN(link, (*fabric_)->open_inspection_link());
     return std::make_unique<CheckedLink>(pool_, runtime_, std::move(link));
   }
 
   Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override {
-    return fabric_->inject_fault(node_id, fault, amount);
+    return (*fabric_)->inject_fault(node_id, fault, amount);
   }
 
  private:
@@ -136,7 +138,8 @@ class ShardedPool::CheckedFabric final : public EmulatedFabric {
   std::shared_ptr<SimulatedRuntime> runtime_;
   // For the next channel, which the fabric creates before it takes a step.
   std::optional<Attach> next_attach_;
-  std::shared_ptr<Fabric> fabric_;
+  // `open_inspection_link` reports an error, because every join begins with it.
+  Result<std::shared_ptr<Fabric>> fabric_;
 };
 
 std::shared_ptr<Fabric> ShardedPool::open_fabric() {

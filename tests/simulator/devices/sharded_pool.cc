@@ -237,6 +237,7 @@ void ShardedPool::remove_failed_members(ShardId shard) {
 
 void ShardedPool::restore_shard(ShardId shard) {
   const ReplicaChain chain = map_.get_chain(shard);
+  if (chain.is_lost) return;
   ChainMember previous;
   Image* latest_image = nullptr;
   for (const ChainMember& member : {chain.head, chain.tail}) {

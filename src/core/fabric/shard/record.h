@@ -51,11 +51,13 @@ inline constexpr std::size_t kRecordPrefixBytes = sizeof(RequestHeader) + sizeof
 // Collects the items of one record, behind space for its headers.
 class RecordBuilder {
  public:
-  // A chain of one needs no record, only `has_items`.
-  void begin_record(bool is_sent) {
+  // A chain of one needs no record, only `has_items`. `expected_bytes` estimates the items' size.
+  void begin_record(bool is_sent, std::size_t expected_bytes) {
     is_sent_ = is_sent;
     has_items_ = false;
-    bytes_.assign(is_sent ? kRecordPrefixBytes : 0, std::byte{});
+    if (!is_sent) return;
+    bytes_.reserve(kRecordPrefixBytes + expected_bytes);
+    bytes_.assign(kRecordPrefixBytes, std::byte{});
   }
   void add_item(ItemKind kind, PoolOffset offset, Bytes first, Bytes second = {}) {
     has_items_ = true;

@@ -55,7 +55,8 @@ std::optional<std::size_t> Replica::handle_request(const Request& request,
 
   const std::scoped_lock lock(mutex_);
   if (head_term_.load() != header.term) return write_status(buffer, ResponseStatus::wrong_term);
-  begin_record();
+  begin_record(request.entries.size() + request.data.size() + sizeof(ItemHeader) +
+               sizeof(ResultKey));
   std::vector<std::byte> response;
   if (request.is_read()) {
     // The acknowledgement of an empty record covers all that this read sees, and checks the term.

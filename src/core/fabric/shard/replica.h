@@ -45,7 +45,9 @@ class Replica {
 
   // The caller of the following holds `mutex_`.
 
-  void begin_record() { state_.get_record().begin_record(stream_.has_value()); }
+  void begin_record(std::size_t expected_bytes = 0) {
+    state_.get_record().begin_record(stream_.has_value(), expected_bytes);
+  }
   // Sends the record to the tail, if there is one. Returns false if the replica has ended instead.
   bool finish_record(std::optional<DeferredResponse> response = std::nullopt);
   void continue_copy();

@@ -121,10 +121,10 @@ class ShardClient::Exchange {
       const ReplicaChain& chain = map_->get_chain(request.header.shard);
       if (request.header.term != chain.term) cancel_attempt(request);
       if (!chain.is_lost) continue;
-      // No incarnation can change a lost shard, and a restored one detaches all that it knows.
+      // No incarnation can change a lost shard.
       if (request.header.shard == kRootShard || (request.header.type != RequestType::revoke &&
                                                  request.header.type != RequestType::set_fault)) {
-        return tl::unexpected(map_->make_loss_error(request.header.shard));
+        return tl::unexpected(map_->make_loss_error());
       }
       request.is_complete = true;
     }
@@ -141,6 +141,7 @@ class ShardClient::Exchange {
   void prepare_attempt(ShardRequest& request, const ReplicaChain& chain) {
     RequestHeader& header = request.header;
     header.pool_id = map_->geometry.pool_id;
+    // A map's version exceeds all its terms, so a `get_map` receives the map.
     header.term = chain.term;
     header.issuer = issuer_;
     std::memcpy(request.words.data(), &header, sizeof header);

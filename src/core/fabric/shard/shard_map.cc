@@ -124,8 +124,21 @@ std::string ShardMap::describe_shard(ShardId shard) const {
                      to_integer(chain.tail.device), ")");
 }
 
-Error ShardMap::make_loss_error(ShardId shard) const {
-  return {ErrorCode::corrupt, "the pool has lost every copy of " + describe_shard(shard)};
+std::vector<ShardId> ShardMap::list_lost_shards() const {
+  std::vector<ShardId> shards;
+  for (std::uint32_t index = 0; index < chains.size(); ++index) {
+    if (chains[index].is_lost) shards.push_back(ShardId{index});
+  }
+  return shards;
+}
+
+Error ShardMap::make_loss_error() const {
+  std::string message = "the pool has lost every copy of";
+  const char* separator = " ";
+  for (const ShardId shard : list_lost_shards())
+    message += std::exchange(separator, ", ") + describe_shard(shard);
+  if (!get_chain(kRootShard).is_lost) message += ", and so is read-only";
+  return {ErrorCode::corrupt, message};
 }
 
 std::vector<std::byte> ShardMap::encode() const {
@@ -222,12 +235,14 @@ Status ShardMap::mark_lost(ShardId shard) {
 
 Status ShardMap::restore_head(ShardId shard, ReplicaId previous, ChainMember head) {
   const auto restore_chain = [&](const ReplicaChain& chain) {
-    return select_chain(chain.is_complete_member(previous) && head.replica != previous,
-                        {chain.term + 1, head});
+    return select_chain(
+        !chain.is_lost && chain.is_complete_member(previous) && head.replica != previous,
+        {chain.term + 1, head});
   };
-  RACKPOOL_TRY(change_chain(*this, shard,
-                            "only a complete member can be restored, with a new replica id",
-                            restore_chain));
+  RACKPOOL_TRY(change_chain(
+      *this, shard,
+      "only a complete member of a shard that is not lost can be restored, with a new replica id",
+      restore_chain));
   ++restore_count;
   return {};
 }

@@ -60,7 +60,8 @@ struct ReplicaChain {
   // It does not exist in a chain of one.
   ChainMember tail;
   bool is_tail_complete = false;
-  // No member has the shard's memory any more. The members stay listed for `restore_head`.
+  // No member has the shard's memory any more. That is final, because revocations skip a lost
+  // shard. The members stay listed for error messages.
   bool is_lost = false;
 
   [[nodiscard]] bool is_redundant() const { return is_tail_complete && !is_lost; }
@@ -107,7 +108,9 @@ struct ShardMap {
 
   // For example "shard 3 (devices 0 and 1)".
   [[nodiscard]] std::string describe_shard(ShardId shard) const;
-  [[nodiscard]] Error make_loss_error(ShardId shard) const;
+  [[nodiscard]] std::vector<ShardId> list_lost_shards() const;
+  // Names all lost shards, of which there is at least one.
+  [[nodiscard]] Error make_loss_error() const;
 
   [[nodiscard]] std::vector<std::byte> encode() const;
   // Fails with `corrupt`. `bytes` is untrusted.

@@ -67,7 +67,9 @@ Result<ShardMap> fetch_map(Runtime& runtime, Channel& channel, std::uint32_t dev
     channel.wait(all_calls, kMapPollInterval);
     const bool is_last_round = std::ranges::none_of(calls, &Call::is_pending);
     for (const Call& call : calls) {
-      if (call.state.load() != Call::State::answered) continue;
+      if (call.state.load() != Call::State::answered ||
+          call.header.status != ResponseStatus::success)
+        continue;
       Result<ShardMap> received = ShardMap::decode(call.body);
       if (!map || (received && received->version > map->version)) map = std::move(received);
     }
@@ -85,6 +87,7 @@ Result<std::shared_ptr<Fabric>> open_sharded_fabric(Runtime& runtime, ChannelFac
   const Result<ShardMap> map = fetch_map(runtime, *channel, device_count, timeout);
   channel->close();
   if (!map) return tl::unexpected(map.error());
+  if (map->get_chain(kRootShard).is_lost) return tl::unexpected(map->make_loss_error());
   if (map->device_count != device_count) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate("the pool has ", map->device_count,

@@ -49,7 +49,34 @@ ShardedLink::ShardedLink(Runtime& runtime, std::shared_ptr<MapCache> maps,
     : runtime_(runtime),
       client_(runtime, std::move(maps), std::move(channel)),
       map_(client_.get_maps().get_first_map()),
-      timeouts_{timeout, timeout} {}
+      timeouts_{timeout, timeout} {
+  load_lost_shards();
+}
+
+void ShardedLink::load_lost_shards() {
+  const std::shared_ptr<const ShardMap> map = client_.get_maps().get_map();
+  lost_shards_ = map->list_lost_shards();
+  loss_.store(nullptr);
+  record_loss(*map);
+}
+
+void ShardedLink::record_loss(const ShardMap& map) {
+  const std::scoped_lock lock(loss_mutex_);
+  if (loss_.load() != nullptr || map.list_lost_shards().empty()) return;
+  loss_error_ = map.make_loss_error();
+  loss_.store(&loss_error_);
+}
+
+bool ShardedLink::prepare_read_only_batch(RequestBatch& batch) {
+  for (ShardRequest& request : batch.get_requests()) {
+    if (request.needs_slot() && request.header.shard != kRootShard) return false;
+    if (!request.is_read() || !std::ranges::binary_search(lost_shards_, request.header.shard))
+      continue;
+    for (const MutableBytes output : request.outputs) std::ranges::fill(output, std::byte{});
+    request.is_complete = true;
+  }
+  return true;
+}
 
 Status ShardedLink::attach(const AttachOptions& options, std::uint64_t first_record_word) {
   const Duration timeout =
@@ -74,8 +101,9 @@ Status ShardedLink::attach(const AttachOptions& options, std::uint64_t first_rec
   timeouts_ = {timeout, std::max(timeout, kMaxFailoverWait)};
   // The head thus learns whose connection this is, and detaches the port when it closes.
   RequestBatch batch(map_.get_shard_count());
-  batch.add_request(RequestType::read_lines, kRootShard);
-  send_batch(batch, Lane::lease);
+  const ShardRequest& request = batch.add_request(RequestType::get_map, kRootShard);
+  if (send_batch(batch, Lane::lease)) client_.get_maps().offer_map(request.call.body);
+  load_lost_shards();
   return {};
 }
 
@@ -89,7 +117,11 @@ Status ShardedLink::inject_fault(NodeId node_id, LinkFault fault, Duration amoun
 }
 
 bool ShardedLink::send_batch(RequestBatch& batch, Lane lane) {
-  if (client_.send_batch(batch, incarnation_, choose_lane(lane), timeouts_)) return true;
+  if ((lost_shards_.empty() || prepare_read_only_batch(batch)) &&
+      client_.send_batch(batch, incarnation_, choose_lane(lane), timeouts_)) {
+    return true;
+  }
+  record_loss(*client_.get_maps().get_map());
   detach();
   return false;
 }

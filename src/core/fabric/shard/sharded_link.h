@@ -1,4 +1,8 @@
 // One incarnation's link to a pool of several devices. It divides each call among the shards.
+//
+// A link that needs a shard which was lost during its life detaches. A link that is created after
+// the loss reads that shard as zeros, like any lost memory, and may change only the root. So
+// nothing that it concludes from those zeros can harm the other shards.
 #pragma once
 
 #include "core/fabric/link.h"
@@ -31,6 +35,7 @@ class ShardedLink final : public Link {
   void detach() override { client_.close(); }
 
   [[nodiscard]] bool has_shards() const override { return true; }
+  [[nodiscard]] const Error* get_shard_loss() const override { return loss_.load(); }
   [[nodiscard]] bool has_network_latency() const override { return true; }
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {
     return &client_.get_closed_flag();
@@ -47,6 +52,11 @@ class ShardedLink final : public Link {
  private:
   // Sends as the incarnation. Returns false, with the link detached, unless all succeeded.
   bool send_batch(RequestBatch& batch, Lane lane = Lane::words);
+  // Takes the set of lost shards from the latest map.
+  void load_lost_shards();
+  void record_loss(const ShardMap& map);
+  // Completes the reads of `lost_shards_`. Returns false if the link must detach instead.
+  [[nodiscard]] bool prepare_read_only_batch(RequestBatch& batch);
   // With `is_ordered`, each run of operations on one shard completes before the next is sent.
   // Without, only the root's runs do.
   void execute_operations(std::span<WordOperation> operations, bool is_ordered);
@@ -61,6 +71,13 @@ class ShardedLink final : public Link {
   const ShardMap& map_;
   Incarnation incarnation_ = Incarnation::none;
   ClientTimeouts timeouts_;
+
+  // Those that were lost when the link was created or attached.
+  std::vector<ShardId> lost_shards_;
+  // Null, or points to `loss_error_`.
+  std::atomic<const Error*> loss_{nullptr};
+  std::mutex loss_mutex_;
+  Error loss_error_{};
 };
 
 }  // namespace rackpool::shard

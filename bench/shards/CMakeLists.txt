@@ -1,0 +1,2 @@
+add_executable(shard_benchmark shard_benchmark.cc)
+target_link_libraries(shard_benchmark PRIVATE rackpool_core)
