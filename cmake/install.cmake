@@ -41,7 +41,7 @@ endif()
 
 # The programs find each other in their own directory.
 install(TARGETS rackpool_cli rackpool_pool rackpool-device rackpool-node rackpool-mount-keeper
-                rackpool-testing)
+                rackpool-optimize rackpool-testing)
 install(PROGRAMS ${packaging}/kubernetes/rackpool-node-taint.sh TYPE BIN RENAME rackpool-node-taint)
 install(FILES ${packaging}/completion.bash
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME rackpool)

@@ -97,7 +97,9 @@ Status attach_host_mounts(const MountClones& clones) {
 
 Status enter_container_namespace(const fs::path& containers_directory,
                                  const ContainerOptions& options) {
-  RACKPOOL_ASSIGN(namespaces, receive_namespaces(options.tree.directory));
+  RACKPOOL_ASSIGN(kept_namespaces, options.namespaces ? MountNamespaces()
+                                                      : receive_namespaces(options.tree.directory));
+  const MountNamespaces& namespaces = options.namespaces ? *options.namespaces : kept_namespaces;
   RACKPOOL_ASSIGN(host_clones, clone_host_mounts(list_needed_paths(containers_directory, options)));
   const fs::path layers_directory = options.tree.get_layers_directory();
   RACKPOOL_TRY(enter_namespace(namespaces.layers));

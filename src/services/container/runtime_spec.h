@@ -20,6 +20,8 @@ struct Volume {
   bool is_read_only = false;
 };
 
+struct MountNamespaces;
+
 struct ContainerOptions {
   // The image's attached tree.
   TreeLayout tree;
@@ -37,6 +39,8 @@ struct ContainerOptions {
   bool has_terminal = false;
   // False: the container has a network namespace of its own, with a loopback interface only.
   bool has_host_network = false;
+  // Those that have the tree's mounts. Null: those of the keeper of `tree.directory`.
+  const MountNamespaces* namespaces = nullptr;
 };
 
 // Returns `options.volumes`, parents first, after those that come with the host's network.

@@ -30,6 +30,17 @@ struct ImageServices {
   std::jthread bundle_cleanup_thread;
 };
 
+// Fails if a prefix or a key of [images.signer_keys] is invalid.
+[[nodiscard]] inline Result<image::SignerKeys> parse_signer_keys(const Settings& settings) {
+  image::SignerKeys keys;
+  for (const auto& [prefix, pem] : settings.signer_keys_by_prefix) {
+    if (const Status status = keys.add_keys(prefix, pem); !status)
+      return make_error(status.error().code,
+                        "images.signer_keys.\"" + prefix + "\": " + status.error().message);
+  }
+  return keys;
+}
+
 // Returns null unless the rack's pool is in a DAX device.
 [[nodiscard]] std::shared_ptr<mount::PoolLossMonitor> start_pool_loss_monitor(
     const RackLayout& rack, NodeId node_id, const Settings& settings);

@@ -367,6 +367,8 @@ Status run_daemon(const RackLayout& rack, NodeId node_id) {
   const ProcessLayout layout = rack.get_node(node_id);
   RACKPOOL_ASSIGN(settings, load_settings(layout.get_settings_file()));
   configure_logging(settings.log_level);
+  // The image services open later, when a wrong key would fail every pull.
+  RACKPOOL_TRY(parse_signer_keys(settings));
   RACKPOOL_TRY(mount::unmask_fuse_mount(layout.get_mount_directory()));
   const PoolLocation location{rack.directory, settings.pool_address,
                               settings.credentials_directory};

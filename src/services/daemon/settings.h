@@ -50,6 +50,8 @@ struct Settings {
   // Empty by default: DAX mounts save each node its copy of an image, but need a second view of the
   // pool, and a first start verifies whole layers. See journal/decisions/zero-copy-containers.md.
   std::filesystem::path fsdax_device;
+  // The PEM texts of [images.signer_keys], by repository prefix.
+  std::map<std::string, std::string> signer_keys_by_prefix;
   registry::ClientOptions registry;
   snapshotter::Options snapshotter;
   gateway::Options gateway;

@@ -7,6 +7,7 @@
 #include "core/base/errors.h"
 #include "services/daemon/settings.h"
 #include "services/registry/reference.h"
+#include "services/registry/text.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 
@@ -16,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kHostsKey = "registry.hosts";
+constexpr std::string_view kSignerKeysKey = "images.signer_keys";
 // toml++ recurses once for each dot of a key, and does not limit that depth.
 constexpr std::ptrdiff_t kMaxDotCount = 8192;
 
@@ -68,6 +70,27 @@ class SettingsReader {
     return {};
   }
 
+  // A value is a PEM text, or the path of a file with one. The node parses the keys.
+  Status read_signer_keys(const toml::table& keys) {
+    for (const auto& [prefix, node] : keys) {
+      const std::string key = concatenate(kSignerKeysKey, ".", registry::quote_text(prefix));
+      if (!node.is_string())
+        return make_key_error(node, key, "expected \"HOST/REPOSITORY_PREFIX\" = \"PUBLIC_PEM\"");
+      const std::string& value = node.ref<std::string>();
+      const Result<std::string> pem = value.find("-----BEGIN ") != std::string::npos
+                                          ? value
+                                          : registry::read_text_file(path_.parent_path() / value);
+      if (!pem) return make_key_error(node, key, pem.error().message);
+      // The rack directory must get no copy of a private key.
+      if (pem->find("-----BEGIN PUBLIC KEY-----") == std::string::npos ||
+          pem->find("PRIVATE KEY") != std::string::npos)
+        return make_key_error(node, key,
+                              "expected only public keys, as `openssl pkey -pubout` writes them");
+      settings_.signer_keys_by_prefix[std::string(prefix)] = *pem;
+    }
+    return {};
+  }
+
   Status read_table(const toml::table& table, const std::string& prefix,
                     const std::vector<SettingField>& fields) {
     for (const auto& [name, node] : table) {
@@ -78,6 +101,8 @@ class SettingsReader {
         settings_.explicit_keys.insert(key);
       } else if (node.is_table() && key == kHostsKey) {
         RACKPOOL_TRY(read_hosts(*node.as_table()));
+      } else if (node.is_table() && key == kSignerKeysKey) {
+        RACKPOOL_TRY(read_signer_keys(*node.as_table()));
       } else if (node.is_table() && prefix.empty()) {
         RACKPOOL_TRY(read_table(*node.as_table(), key + ".", fields));
       } else {
@@ -129,6 +154,8 @@ Status save_settings(const fs::path& path, Settings settings) {
     const std::size_t dot = field.key.find('.');
     write_field(get_subtable(document, field.key.substr(0, dot)), field.key.substr(dot + 1), field);
   }
+  for (const auto& [prefix, pem] : settings.signer_keys_by_prefix)
+    get_subtable(get_subtable(document, "images"), "signer_keys").insert(prefix, pem);
   toml::table& hosts = get_subtable(get_subtable(document, "registry"), "hosts");
   for (auto& [host, options] : settings.registry.hosts) {
     for (const SettingField& field : list_host_fields(options)) {

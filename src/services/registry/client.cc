@@ -15,10 +15,6 @@ namespace {
 using Scope = Failure::Scope;
 using EndpointFailures = std::vector<std::pair<const Endpoint*, Failure>>;
 
-constexpr std::string_view kManifestTypes =
-    "application/vnd.oci.image.index.v1+json, application/vnd.oci.image.manifest.v1+json, "
-    "application/vnd.docker.distribution.manifest.list.v2+json, "
-    "application/vnd.docker.distribution.manifest.v2+json";
 // Bounds a transfer whose every attempt delivers a few bytes and then fails.
 constexpr unsigned kMaxTotalAttemptCount = 1000;
 // The longest waits for response headers, in units of `stall_timeout`. A pull-through cache sends
@@ -26,7 +22,6 @@ constexpr unsigned kMaxTotalAttemptCount = 1000;
 // so a request that the network has dropped must end sooner there.
 constexpr unsigned kMaxPullHeaderTimeoutFactor = 16;
 constexpr unsigned kMaxRefetchHeaderTimeoutFactor = 4;
-constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
 
 // The random part keeps the nodes of a rack from retrying together.
 Duration get_retry_delay(Duration first_delay, unsigned failure_count, Duration retry_after) {

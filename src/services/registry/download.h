@@ -51,6 +51,8 @@ class Download : public BodyReader {
   // Called after an attempt has failed with the HTTP `status`. Returns whether the next request
   // differs in a way that may avoid this failure.
   virtual bool simplify_request(long /*status*/) { return false; }
+  // May change the method, the body and the URL of an attempt's first request.
+  virtual void complete_request(HttpRequest& /*request*/) const {}
   // Returns the headers of the next attempt.
   [[nodiscard]] virtual std::vector<std::string> get_request_headers() const = 0;
   [[nodiscard]] virtual BodyMode get_body_mode() const = 0;

@@ -213,6 +213,7 @@ Attempt<EndpointClient::Reply> EndpointClient::fetch_resource(const Endpoint& en
     first_request.url.target +=
         (has_query ? "&ns=" : "?ns=") + encode_url_component(request.repository.registry);
   }
+  request.download.complete_request(first_request);
   return follow_redirects(std::move(first_request), [&](const HttpRequest& http_request) {
     return send_with_authorization(endpoint, request, http_request);
   });

@@ -20,10 +20,16 @@
 
 namespace rackpool::registry {
 
+inline constexpr std::string_view kManifestTypes =
+    "application/vnd.oci.image.index.v1+json, application/vnd.oci.image.manifest.v1+json, "
+    "application/vnd.docker.distribution.manifest.list.v2+json, "
+    "application/vnd.docker.distribution.manifest.v2+json";
+inline constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
+
 struct RepositoryRequest {
   const Repository& repository;
   const Keychain& keychain;
-  // "manifests/REFERENCE" or "blobs/DIGEST".
+  // The part of the URL after the repository, such as "manifests/REFERENCE" or "blobs/DIGEST".
   std::string resource;
   Download& download;
   const std::stop_token& stop_token;

@@ -36,6 +36,7 @@ struct Exchange {
   Duration max_idle_duration{};
   std::size_t bytes_since_progress = 0;
   std::size_t header_bytes = 0;
+  curl_off_t uploaded_bytes = 0;
   bool has_status_line = false;
   bool has_begun = false;
   bool is_ended_by_receiver = false;
@@ -71,6 +72,7 @@ bool begin_response(Exchange& exchange) {
   response.retry_after = std::chrono::seconds(std::clamp<curl_off_t>(retry_after_s, 0, 3600));
   response.content_range = get_header_value(exchange.handle, "Content-Range");
   response.content_digest = get_header_value(exchange.handle, "Docker-Content-Digest");
+  response.subject = get_header_value(exchange.handle, "OCI-Subject");
   response.challenges = get_header_values(exchange.handle, "WWW-Authenticate");
   // CURLINFO_REDIRECT_URL is set only after the whole body.
   char* request_url = nullptr;
@@ -127,8 +129,10 @@ std::size_t handle_header(char*, std::size_t, std::size_t size, void* context) {
 }
 
 // libcurl calls this at least once a second.
-int handle_progress(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
-  const auto& exchange = *static_cast<Exchange*>(context);
+int handle_progress(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_t uploaded_bytes) {
+  auto& exchange = *static_cast<Exchange*>(context);
+  if (std::exchange(exchange.uploaded_bytes, uploaded_bytes) < uploaded_bytes)
+    record_progress(exchange);
   return exchange.stop_token.stop_requested() ||
          exchange.options.clock->get_time() - exchange.progress_time > get_stall_timeout(exchange);
 }
@@ -224,6 +228,14 @@ void set_request_options(CURL* handle, const HttpRequest& request, Duration conn
   // A User-Agent in `request.headers` replaces this one.
   curl_easy_setopt(handle, CURLOPT_USERAGENT, "rackpool");
   if (!request.form.empty()) curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.form.c_str());
+  if (!request.method.empty()) {
+    curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE,
+                     static_cast<curl_off_t>(request.body.size()));
+    // With a null pointer, libcurl would read the body from standard input.
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDS,
+                     request.body.empty() ? "" : static_cast<const void*>(request.body.data()));
+  }
   if (request.body_mode == BodyMode::decoded) curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "");
   if (request.body_mode == BodyMode::omitted) curl_easy_setopt(handle, CURLOPT_NOBODY, 1L);
 }

@@ -34,6 +34,8 @@ struct HttpResponse {
   std::optional<std::uint64_t> content_length;
   std::string content_range;
   std::string content_digest;
+  // OCI-Subject, with which a registry confirms that it lists a pushed referrer.
+  std::string subject;
   std::vector<std::string> challenges;
   // Absolute.
   std::string redirect_url;
@@ -67,6 +69,9 @@ struct HttpRequest {
   std::string authorization;
   // If not empty, the request is a POST of this form.
   std::string form;
+  // If not empty, the request has this method and `body`.
+  std::string method;
+  Bytes body;
   // No connection is made to a more internal address. A proxy resolves host names itself, so with
   // one this applies only to an address in `url`.
   AddressScope max_scope = AddressScope::local;

@@ -5,7 +5,6 @@
 #include <iostream>
 
 #include "core/base/units.h"
-#include "services/registry/keychain.h"
 #include "tools/cli/table.h"
 
 namespace rackpool::cli {
@@ -47,15 +46,6 @@ class ProgressDisplay {
   Clock::time_point last_print_time_ = Clock::now();
 };
 
-Result<registry::Keychain> load_keychain(const std::string& path, std::string_view host) {
-  if (path.empty()) return registry::Keychain();
-  Result<registry::Keychain> keychain = registry::Keychain::load(path, host);
-  // Exit code 3 is for a missing image.
-  if (has_error(keychain, ErrorCode::not_found))
-    keychain.error().code = ErrorCode::invalid_argument;
-  return keychain;
-}
-
 // Returns the path under which the node can read the file later, or none for a pipe and for the
 // names of this process's own descriptors. A symbolic link is kept, because a rotation may change
 // it.
@@ -78,10 +68,19 @@ void ImageRequest::add_options(CLI::App& parser) {
   parser.add_flag("-q,--quiet", is_quiet_, "Show no progress");
 }
 
+Result<registry::Keychain> ImageRequest::load_keychain(const registry::Reference& reference) const {
+  if (auth_file_.empty()) return registry::Keychain();
+  auto keychain = registry::Keychain::load(auth_file_, reference.repository.registry);
+  // Exit code 3 is for a missing image.
+  if (has_error(keychain, ErrorCode::not_found))
+    keychain.error().code = ErrorCode::invalid_argument;
+  return keychain;
+}
+
 Result<PulledImage> ImageRequest::send_request(const GlobalOptions& options,
                                                ImageAction action) const {
-  RACKPOOL_ASSIGN(reference, registry::Reference::parse(image_));
-  RACKPOOL_ASSIGN(keychain, load_keychain(auth_file_, reference.repository.registry));
+  RACKPOOL_ASSIGN(reference, parse_reference());
+  RACKPOOL_ASSIGN(keychain, load_keychain(reference));
   const bool is_mount = action == ImageAction::mount || action == ImageAction::mount_for_container;
   const char* load_operation = action == ImageAction::pull ? "pull" : "prefetch";
   const daemon::Message request{{"operation", is_mount ? "mount" : load_operation},

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "services/daemon/client.h"
+#include "services/registry/keychain.h"
 #include "services/registry/manifest.h"
 #include "tools/cli/command.h"
 
@@ -34,6 +35,13 @@ enum class ImageAction {
 class ImageRequest {
  public:
   void add_options(CLI::App& parser);
+
+  [[nodiscard]] Result<registry::Reference> parse_reference() const {
+    return registry::Reference::parse(image_);
+  }
+  [[nodiscard]] Result<registry::Keychain> load_keychain(
+      const registry::Reference& reference) const;
+  [[nodiscard]] bool is_quiet() const { return is_quiet_; }
 
   // Has the node perform `action`. Shows the pull's progress if standard error is a terminal, and
   // for `pull` and `prefetch` also if it is not.

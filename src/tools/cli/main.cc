@@ -143,7 +143,8 @@ Result<int> run_command_line(std::span<char*> program_arguments) {
   if (const std::size_t index = find_command_index(arguments); index < arguments.size()) {
     RACKPOOL_ASSIGN(found_command, find_command(arguments[index]));
     if (found_command == nullptr) {
-      const std::filesystem::path program = rack::get_sibling_program(kTestingProgram);
+      const std::filesystem::path program = rack::get_sibling_program(
+          arguments[index] == "optimize" ? kOptimizeProgram : kTestingProgram);
       ::execv(program.c_str(), program_arguments.data());
       return make_system_error(concatenate("cannot run ", program));
     }
