@@ -4,6 +4,7 @@
 #include "core/fabric/cache/emulated_port.h"
 #include "core/fabric/executor/exchange_chain.h"
 #include "core/node/access.h"
+#include "core/node/member.h"
 #include "core/rack_fixture.h"
 #include "gateway/socketless_client.h"
 
@@ -19,6 +20,8 @@ using testing::StartsWith;
 struct Interruption {
   int remaining_step_count = -1;
   std::function<void(Link&)> action;
+  // If set, only the word operations that it accepts are steps.
+  std::function<bool(const WordOperation&)> filter;
 };
 thread_local Interruption interruption;
 
@@ -30,7 +33,7 @@ class InterruptedLink final : public Link {
   void execute(std::span<WordOperation> operations) override {
     ExchangeChain chain;
     for (WordOperation& operation : operations) {
-      take_step();
+      if (!interruption.filter || interruption.filter(operation)) take_step();
       chain.execute_operation(operation,
                               [&](WordOperation& plain) { link_->execute({&plain, 1}); });
     }
@@ -38,7 +41,7 @@ class InterruptedLink final : public Link {
   // It reads them backwards, except for the last one.
   void read_lines(std::span<const LineRead> reads) override {
     for (std::size_t index = 1; index <= reads.size(); ++index) {
-      take_step();
+      if (!interruption.filter) take_step();
       link_->read_lines(
           reads.subspan(index == reads.size() ? index - 1 : reads.size() - 1 - index, 1));
     }
@@ -51,7 +54,7 @@ class InterruptedLink final : public Link {
  private:
   void take_step() {
     if (interruption.remaining_step_count >= 0 && interruption.remaining_step_count-- == 0)
-      interruption.action(*link_);
+      std::exchange(interruption.action, {})(*link_);
   }
 
   std::unique_ptr<Link> link_;
@@ -115,9 +118,15 @@ class InterleavingTest : public test::RackFixture {
       run_on_other_node(setup);
       SocketlessClient client(*node_, std::to_string(tenant_count_));
       ASSERT_TRUE(wait_until([&] { return client.run_pipeline({"GET none"}) == "$-1\r\n"; }));
-      interruption = {step, interrupt};
+      bool was_interrupted = false;
+      const auto run_action = [&](Link& link) {
+        was_interrupted = true;
+        interrupt(link);
+      };
+      interruption = {step, run_action, step_filter_};
       const std::string replies = summarize_replies(client.run_pipeline(commands));
-      if (std::exchange(interruption.remaining_step_count, -1) >= 0) return;
+      interruption = {};
+      if (!was_interrupted) return;
       check(replies);
     }
   }
@@ -129,6 +138,7 @@ class InterleavingTest : public test::RackFixture {
   std::optional<Node> other_node_;
   std::optional<SocketlessClient> other_client_;
   int tenant_count_ = 0;
+  std::function<bool(const WordOperation&)> step_filter_;
 };
 
 TEST_F(InterleavingTest, PipelinedGetsTakeEffectInOrder) {
@@ -196,6 +206,15 @@ TEST_F(InterleavingTest, ConcurrentIncrementsAreAllCounted) {
 }
 
 TEST_F(InterleavingTest, FencedWriteSaysWhetherItMayHaveTakenEffect) {
+  // The number of other steps depends on the heap's state, so counting those could skip a commit.
+  step_filter_ = [layout =
+                      detail::Access::get_member(*node_)->layout](const WordOperation& operation) {
+    const std::uint64_t table_bytes =
+        layout.geometry.port_count * kTransactionsPerPort * kTransactionBytes;
+    return operation.is_atomic() &&
+           (operation.offset - layout.index.offset < layout.index.bucket_count * kLineBytes ||
+            operation.offset - layout.transactions < table_bytes);
+  };
   for (const char* command : {"SET a 1", "INCR a", "MSET a 1 b 1"}) {
     std::set<std::string> codes;
     run_at_each_step({"SET a 0"}, {command}, &Link::detach, [&](const std::string& reply) {
