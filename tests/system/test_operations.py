@@ -73,7 +73,8 @@ def test_metrics_port_in_use_fails_up(create_rack):
     rack.assert_removed()
 
 
-def test_alerts_are_valid_and_documented(rack):
+def test_alerts_are_valid_and_documented(make_rack):
+    rack = make_rack(1, "32MiB", devices=3, pool_threads=1)
     subprocess.run(["promtool", "check", "rules", PACKAGING / "alerts.yml"], check=True)
     alerts = (PACKAGING / "alerts.yml").read_text()
     manual = (SOURCE_DIRECTORY / "docs/monitoring.md").read_text()

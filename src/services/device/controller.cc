@@ -116,7 +116,7 @@ ShardMap Controller::plan_map(const RackView& view, const ShardMap& map) {
       pending.base_version = map.version;
     }
   }
-  if (plans.empty() && std::ranges::all_of(map.chains, &ReplicaChain::is_lost)) {
+  if (std::ranges::all_of(map.chains, &ReplicaChain::is_lost)) {
     if (Result<ShardMap> new_map = host_.create_map()) {
       new_map->version = map.version + 1;
       return std::move(*new_map);

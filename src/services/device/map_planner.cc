@@ -117,6 +117,7 @@ std::vector<ReplicaPlan> MapPlanner::plan_replicas(bool uses_any_device) const {
   for (std::uint32_t index = 0; index < map_.get_shard_count(); ++index) {
     const ShardId shard{index};
     const ReplicaChain& chain = map_.get_chain(shard);
+    if (chain.is_lost) continue;
     if (chain.term == 0) {
       if (map_.get_preferred_devices(shard)[0] == view_.own_device)
         plans.push_back({shard, ReplicaPlan::Role::first_head});
