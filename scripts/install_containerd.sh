@@ -2,7 +2,8 @@
 # Unpacks Debian's containerd 1.7 and 2 into build/tools, for the tests. It changes neither the
 # machine's packages nor its package lists.
 #
-# With --with-runc it also unpacks sid's runc, which pods in a user namespace need.
+# With --with-runc it also unpacks sid's runc, which pods in a user namespace need. With --with-soci
+# it also unpacks sid's SOCI snapshotter, for bench/starts/deployments.py.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -11,7 +12,12 @@ cd "$(dirname "$0")/.."
 declare -A pinned_versions=([1.7]=1.7.24 [2]=2.1.9)
 
 tools=$PWD/build/tools
-[[ -d $tools/containerd-1.7 && -d $tools/containerd-2 && ($# == 0 || -d $tools/runc/bin) ]] && exit 0
+case ${1:-} in
+  --with-runc) extra_path=$tools/runc/bin ;;
+  --with-soci) extra_path=$tools/soci ;;
+  *) extra_path=$tools ;;
+esac
+[[ -d $tools/containerd-1.7 && -d $tools/containerd-2 && -d $extra_path ]] && exit 0
 mkdir -p "$tools"
 apt_directory=$(mktemp --directory "$tools/apt.XXXXXX")
 trap 'rm -rf "$apt_directory"' EXIT
@@ -38,6 +44,11 @@ for series in "${!pinned_versions[@]}"; do
   rm -rf containerd_*.deb "$tools/containerd-$series"
   mv package/usr/bin "$tools/containerd-$series"
 done
+
+if [[ ${1:-} == --with-soci ]]; then
+  apt-get "${options[@]}" download soci-snapshotter/sid
+  dpkg --extract soci-snapshotter_*.deb "$tools/soci"
+fi
 
 if [[ ${1:-} == --with-runc ]]; then
   apt-get "${options[@]}" download {runc,libc6,libseccomp2}/sid

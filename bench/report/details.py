@@ -14,12 +14,14 @@ from report.results import Json, format_cell, format_table, get_commit, is_outda
 TITLES = {"replay": "Library reads, index load and faults", "page_cache": "Page cache and roofline",
           "space": "Space", "index": "Index", "starts": "Container starts",
           "images": "Image pulls", "tcp": "TCP transport", "native": "Native back end",
-          "zero_copy": "Zero-copy starts (emulated)",
+          "zero_copy": "Zero-copy starts (emulated)", "deployments": "Images new to the rack",
           "commands": "Daemons and commands", "scale": "Fill, failures and costs at scale"}
 
 NOTES = {
     "starts": "A real container reads 384 MB of a 6 GB image. Its peer is the same container on "
               "overlayfs over cached local files ([method](../README.md#container-starts)).",
+    "deployments": "Real images, from a registry with a round trip of 50 ms, 80 MB/s for each "
+                   "connection and 1.25 GB/s in all ([method](../README.md#deployments)).",
     "zero_copy": "All figures are from one emulated core whose clock counts 1 ns for each "
                  "instruction, so they omit the cost of memory. A container reads the same 384 MB "
                  "of a small image (0.6 GB) or a large one (6 GB). `run` is `rackpool run`.",
