@@ -15,6 +15,7 @@ TITLES = {"replay": "Library reads, index load and faults", "page_cache": "Page 
           "space": "Space", "index": "Index", "starts": "Container starts",
           "images": "Image pulls", "tcp": "TCP transport", "native": "Native back end",
           "zero_copy": "Zero-copy starts (emulated)", "deployments": "Images new to the rack",
+          "gateway": "Redis gateway",
           "commands": "Daemons and commands", "scale": "Fill, failures and costs at scale"}
 
 NOTES = {

@@ -11,6 +11,7 @@ from functools import cached_property
 from pathlib import Path
 
 from application_images import load_image
+from built_programs import PROGRAM_DIRECTORY
 from containerd_driver import Containerd, Pod
 from containerd_starts import time_pull, time_start
 from distant_registry import DistantRegistry, NetworkLimits, Statistics
@@ -120,9 +121,9 @@ class Deployment:
 
     def optimize_image(self, image: Image) -> None:
         """Records variant 0. The measured starts use others."""
-        with self.lift_limits(), self.start_rack(image, 1) as rack:
-            rack.run_command("optimize", image, "--signing-key", self.signing_key, "--",
-                             *image.get_command(0))
+        with self.lift_limits():
+            run_command([PROGRAM_DIRECTORY / "rackpool", "optimize", self.get_reference(image),
+                         "--signing-key", self.signing_key, "--", *image.get_command(0)])
 
     def time_cold_start(self, rack: Rack, image: Image, node_count: int = 1) -> ColdStart:
         self.registry.take_statistics()

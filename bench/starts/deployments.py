@@ -184,7 +184,6 @@ def measure_against_soci(deployment: Deployment) -> None:
         for _ in range(min(deployment.run_count, 2)):
             with start_soci_kubelet(deployment) as kubelet:
                 peer.append(kubelet.start_container(*arguments))
-                print(peer, deployment.registry.take_statistics())
         deployment.optimize_image(image)
         for _ in range(deployment.run_count):
             with (deployment.start_rack(image, 1, uses_index=True) as rack,
