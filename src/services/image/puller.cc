@@ -46,13 +46,15 @@ struct Puller::PullReport {
   [[nodiscard]] std::string describe_downloads() const {
     std::uint64_t fetched_bytes = 0;
     for (const LayerProgress& layer : layers) fetched_bytes += layer.fetched_bytes;
-    return fmt::format("loaded {} of {} layers, downloaded {}",
+    return fmt::format("loaded {} of {} layers, downloaded {}{}",
                        std::ranges::count(layers, LayerState::loaded, &LayerProgress::state),
-                       layers.size(), format_size(fetched_bytes));
+                       layers.size(), format_size(fetched_bytes),
+ is_lazy ? ", and left the rest to a fill" : "");
   }
 
   std::vector<std::pair<std::string_view, TimePoint>> phases;
   std::vector<LayerProgress> layers;
+  bool is_lazy = false;
 };
 
 Result<Image> Puller::pull_image(const PullRequest& request) {
@@ -167,6 +169,7 @@ Result<std::optional<Image>> Puller::load_image(const PullRequest& request, Imag
   // The other owners store a durable reference to the image next.
   if (record.owner != Owner::tag) RACKPOOL_TRY(context_.catalog.sync_records());
 
+  report.is_lazy = record.is_provisional();
   image.layers = record.list_claimed_layers();
   image.uncached_page_count = provided.uncached_page_count;
   image.hold = std::make_shared<std::vector<std::shared_ptr<const void>>>(
@@ -219,7 +222,8 @@ Result<ProvidedLayers> Puller::provide_layers(const PullRequest& request, const 
   if (provided && !has_run) report_progress(describe_layers(record, LayerState::cached));
   if (provided) {
     context_.layer_hit_count +=
-        std::ranges::count(report.layers, LayerState::cached, &LayerProgress::state);
+        std::ranges::count(report.layers, LayerState::cached, &LayerProgress::state) -
+        std::ranges::count(record.layers, true, &ImageLayer::is_unverified);
   }
   return provided;
 }

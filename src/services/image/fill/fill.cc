@@ -117,6 +117,16 @@ std::shared_ptr<PageFetcher> Fill::get_fetcher() const {
   return fetcher_;
 }
 
+// A tree whose table was lost is built again from the real layer, which a wrong index differs from.
+std::shared_ptr<PageFetcher> Fill::find_fetcher(const PageSlice& slice) const {
+  auto fetcher = get_fetcher();
+  if (!fetcher) return nullptr;
+  const auto pages = fetcher->get_image().tables.at(slice.layer_index).table.shared.pages;
+  const bool has_page =
+      slice.page_index < pages.size() && pages[slice.page_index].digest == slice.page.digest;
+  return has_page ? fetcher : nullptr;
+}
+
 Status Fill::check_not_rejected() const {
   const std::lock_guard lock(mutex_);
   return verdict_ == Verdict::rejected ? status_ : Status{};
@@ -369,7 +379,7 @@ void Fill::wait_for_pack(const std::stop_token& stop_token) const {
 bool Fill::may_read_page(const PageSlice& slice) {
   if (const Verdict verdict = verdict_; verdict != Verdict::pending)
     return verdict == Verdict::confirmed;
-  const auto fetcher = get_fetcher();
+  const auto fetcher = find_fetcher(slice);
   return fetcher && fetcher->get_receipts().check_supplied({slice.layer_index, slice.page_index});
 }
 
@@ -387,7 +397,8 @@ Result<bool> Fill::read_page(const PageSlice& slice, TimePoint arrival_time,
     if (is_needed && !is_needed())
       return make_error(ErrorCode::not_found, "the image has been removed");
     Status status;
-    if (const auto fetcher = get_fetcher()) {
+    const auto fetcher = find_fetcher(slice);
+    if (fetcher) {
       RACKPOOL_ASSIGN(is_read, fetcher->read_page(page, slice.offset, slice.output));
       if (is_read) return true;
       status = advance_fetch(fetcher, page);
@@ -399,7 +410,7 @@ Result<bool> Fill::read_page(const PageSlice& slice, TimePoint arrival_time,
 
     // A fetch can fail because of the index alone, and the fill then brings the page.
     const std::lock_guard lock(mutex_);
-    if (is_denial(status_) && (is_denial(status) || !fetcher_))
+    if (is_denial(status_) && (is_denial(status) || !fetcher))
       return tl::unexpected(status_.error());
     const TimePoint now = clock_.get_time();
     pauses.record_poll(now);

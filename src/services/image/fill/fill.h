@@ -74,6 +74,8 @@ class Fill {
   };
 
   [[nodiscard]] std::shared_ptr<PageFetcher> get_fetcher() const;
+  // Returns null too unless the index has the page of `slice`.
+  [[nodiscard]] std::shared_ptr<PageFetcher> find_fetcher(const PageSlice& slice) const;
   [[nodiscard]] std::shared_ptr<PageFetcher> prepare_fetcher();
   void load_pack(PageFetcher& fetcher);
   // Returns the image's verified layers. With a null `fetcher`, it loads them as a pull does.
