@@ -93,8 +93,7 @@ def test_restart_of_all_devices_keeps_every_value_despite_one_old_memory(make_ra
     assert int(rack.run_command(*get_token).stdout) > token
 
 
-@pytest.mark.xfail(strict=True, reason="the error does not name the lost shard")
-def test_lost_shards_are_named_and_no_key_is_absent(make_rack):
+def test_lost_shards_are_named_and_no_key_is_absent(make_rack, tmp_path):
     rack = start_devices(make_rack, 4)
     values = put_values(rack, count=24)
     wait_for_repair(rack, 4)
@@ -105,12 +104,28 @@ def test_lost_shards_are_named_and_no_key_is_absent(make_rack):
     rack.run_command("fault", "restart", "--pool")
     lost_shards = wait_until(lambda: get_status(rack)["pool"]["lost_shards"])
     assert not get_status(rack)["pool"]["is_redundant"]
-    result = rack.run_command("check", check=False)
-    assert result.returncode in (EXIT_CORRUPT, EXIT_UNAVAILABLE)
-    assert any(f"shard {shard}" in result.stderr for shard in lost_shards), result.stderr
-    for key in list(values)[:2]:
-        result = rack.run_command("get", key, check=False)
-        assert result.returncode in (EXIT_CORRUPT, EXIT_UNAVAILABLE) or result.stdout == values[key]
+
+    def names_lost_shard(result):
+        return result.returncode == EXIT_CORRUPT and any(
+            f"shard {shard} (" in result.stderr for shard in lost_shards)
+
+    # A node that has rejoined before the loss was known is fenced once more.
+    wait_until(lambda: names_lost_shard(rack.run_command("put", "new-key", input=b"", check=False)))
+    for command in (["check"], ["repair"], ["erase", next(iter(values))]):
+        result = rack.run_command(*command, check=False)
+        assert names_lost_shard(result), result.stderr
+    results = {key: rack.run_command("get", key, check=False) for key in values}
+    survivors = {key: result.stdout for key, result in results.items() if result.returncode == 0}
+    assert survivors == {key: values[key] for key in values if not names_lost_shard(results[key])}
+
+    export_path = tmp_path / "export"
+    result = rack.run_command("export", export_path, check=False)
+    assert result.returncode == EXIT_CORRUPT, result.stderr
+    # Segments are chosen at random, so all values may have been in the lost shard.
+    if survivors:
+        new_rack = make_rack(2, "128MiB")
+        new_rack.run_command("import", export_path)
+        assert_values(new_rack, survivors)
 
 
 def test_pool_without_any_memory_is_replaced(make_rack):

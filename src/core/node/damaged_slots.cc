@@ -44,6 +44,7 @@ Result<std::uint64_t> detail::Access::erase_damaged_slots(Session& session) {
   RACKPOOL_TRY(session.check_attached());
   SessionState& state = get_state(session);
   Member& member = state.get_member();
+  if (const Error* const loss = member.port.get_shard_loss()) return tl::unexpected(*loss);
   const ScanOptions options;
   std::uint64_t erased_count = 0;
   for (ValueScanner scanner(member.port, member.layout, options); !scanner.is_finished();) {

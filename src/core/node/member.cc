@@ -157,19 +157,24 @@ void Member::leave() {
   recovery.stop();
   audit.stop();
   sealing.stop();
-  {
+  const auto revoke_port = [this] {
+    membership.stop();
+    const Incarnation incarnation = port.get_incarnation();
+    port.store_word(membership.get_record_offset() + offsetof(NodeRecord, departed_incarnation),
+                    to_integer(incarnation));
+    port.revoke({&incarnation, 1});
+  };
+  if (port.get_shard_loss() != nullptr) {
+    revoke_port();
+  } else {
     const std::unique_lock claim_lock = allocator.block_claims();
     sealing.seal_heap(true);
     const PendingRecoveryWork pending_work =
         std::max(audit.get_pending_work(), cleaning.finish_cleaning());
     heap.run_exclusively([&](bool is_settled) {
-      if (is_settled && port.get_shard_loss() == nullptr && tenant_accounts.close_accounts())
+      if (is_settled && tenant_accounts.close_accounts())
         RecoveryState(port, layout).record_departure(pending_work);
-      membership.stop();
-      const Incarnation incarnation = port.get_incarnation();
-      port.store_word(membership.get_record_offset() + offsetof(NodeRecord, departed_incarnation),
-                      to_integer(incarnation));
-      port.revoke({&incarnation, 1});
+      revoke_port();
     });
   }
   stop();

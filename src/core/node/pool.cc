@@ -42,6 +42,8 @@ struct detail::InspectorState : ProcessLocalState<InspectorState> {
       if (current->confirm_round_trips()) return result;
       lock.lock();
       if (port == current) port.reset();
+      if (const Error* const loss = current->get_shard_loss(); loss != nullptr && attempt != 0)
+        return tl::unexpected(*loss);
     }
     return make_error(ErrorCode::unavailable, "the connection to the pool was lost");
   }
@@ -261,8 +263,10 @@ Result<IndexUsage> Inspector::estimate_index_usage() {
 }
 
 Result<CheckReport> Inspector::check() {
-  return state_->read_pool([this](Port& port) {
+  std::optional<Error> loss;
+  Result<CheckReport> result = state_->read_pool([&](Port& port) {
     CheckReport report = check_consistency(port, state_->layout);
+    if (port.get_shard_loss() != nullptr) loss = *port.get_shard_loss();
     for (const auto find_damage : {find_lock_damage, find_control_damage, find_port_damage}) {
       const std::vector<std::string> problems = find_damage(port, state_->layout);
       report.problem_count += problems.size();
@@ -270,6 +274,8 @@ Result<CheckReport> Inspector::check() {
     }
     return report;
   });
+  if (loss) return tl::unexpected(*loss);
+  return result;
 }
 
 Status Inspector::confirm_fence(std::optional<NodeId> node_id) {

@@ -164,6 +164,10 @@ TEST(DeviceLoss, ALostShardIsNamedAndTheOtherValuesStayReadable) {
       scenario.require_condition(session.check_attached().has_value(),
                                  "the read-only node is fenced");
     });
+    scenario.run_on_node(NodeId{0}, [](Node& node) { node.leave(); });
+    scenario.require_condition(
+        world.pool.get_device().load_port(NodeId{0}).state == PortState::revoked,
+        "the node has not left");
   });
 }
 

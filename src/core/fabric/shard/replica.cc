@@ -52,7 +52,13 @@ std::optional<std::size_t> Replica::handle_request(const Request& request,
   if (request.is_read()) {
     if (const std::optional<std::size_t> size = try_read(request, buffer)) return size;
   }
+  return execute_at_head(request, address, buffer);
+}
 
+std::optional<std::size_t> Replica::execute_at_head(const Request& request,
+                                                    const ReplyAddress& address,
+                                                    ResponseBuffer& buffer) noexcept {
+  const RequestHeader& header = request.header;
   const std::scoped_lock lock(mutex_);
   if (head_term_.load() != header.term) return write_status(buffer, ResponseStatus::wrong_term);
   begin_record(request.entries.size() + request.data.size() + sizeof(ItemHeader) +
@@ -97,7 +103,7 @@ bool Replica::finish_record(std::optional<DeferredResponse> response) {
   return true;
 }
 
-std::vector<std::byte> Replica::apply_record(const Request& request) {
+std::vector<std::byte> Replica::apply_record(const Request& request) noexcept {
   WireReader reader(request.data);
   const auto record = reader.read_value<RecordHeader>();
   const std::scoped_lock lock(mutex_);
@@ -125,7 +131,7 @@ std::vector<std::byte> Replica::apply_record(const Request& request) {
   return make_response(ResponseStatus::success, get_value_bytes(acknowledgement));
 }
 
-void Replica::handle_acknowledgement(const Acknowledgement& acknowledgement) {
+void Replica::handle_acknowledgement(const Acknowledgement& acknowledgement) noexcept {
   const std::scoped_lock lock(mutex_);
   if (!stream_ || acknowledgement.term != term_) return;
   stream_->handle_acknowledgement(acknowledgement);
@@ -142,7 +148,7 @@ void Replica::continue_copy() {
   }
 }
 
-void Replica::detach_port(Incarnation incarnation) {
+void Replica::detach_port(Incarnation incarnation) noexcept {
   const std::scoped_lock lock(mutex_);
   if (head_term_.load() == 0) return;
   begin_record();
@@ -150,7 +156,7 @@ void Replica::detach_port(Incarnation incarnation) {
   if (state_.get_record().has_items()) finish_record();
 }
 
-void Replica::detach_all_ports() {
+void Replica::detach_all_ports() noexcept {
   const std::scoped_lock lock(mutex_);
   if (head_term_.load() == 0) return;
   begin_record();
@@ -189,7 +195,7 @@ void Replica::end_replica() {
   has_ended_ = true;
 }
 
-bool Replica::adopt_chain(const ReplicaChain& chain) {
+bool Replica::adopt_chain(const ReplicaChain& chain) noexcept {
   const std::scoped_lock lock(mutex_);
   const bool is_head = chain.head.replica == id_;
   if (!is_head && chain.tail.replica != id_) {

@@ -11,7 +11,8 @@ namespace rackpool::shard {
 // Copies `response` into `buffer`, and returns its size.
 [[nodiscard]] std::size_t write_response(ResponseBuffer& buffer, Bytes response);
 
-// Thread-safe. No call switches simulated threads.
+// Thread-safe. No call switches simulated threads. A failed allocation in the middle of a change
+// ends the process, because the members would otherwise differ.
 class Replica {
  public:
   // Only the geometry and the ranges of `map` are used. It and `transport` must outlive the
@@ -23,25 +24,28 @@ class Replica {
   [[nodiscard]] std::optional<std::size_t> handle_request(const Request& request,
                                                           const ReplyAddress& address,
                                                           ResponseBuffer& buffer);
-  void handle_acknowledgement(const Acknowledgement& acknowledgement);
-  void detach_port(Incarnation incarnation);
+  void handle_acknowledgement(const Acknowledgement& acknowledgement) noexcept;
+  void detach_port(Incarnation incarnation) noexcept;
   void handle_tick();
   // Returns nullopt if the replica has ended.
   [[nodiscard]] std::optional<ReplicaStatus> get_status();
 
   // Does nothing unless it is a head.
-  void detach_all_ports();
+  void detach_all_ports() noexcept;
   [[nodiscard]] bool has_revoked(Incarnation incarnation) const {
     return state_.has_revoked(incarnation);
   }
   // `chain` is no older than that of the previous call. Returns false if the replica has ended,
   // as it does when it ceases to be a member.
-  [[nodiscard]] bool adopt_chain(const ReplicaChain& chain);
+  [[nodiscard]] bool adopt_chain(const ReplicaChain& chain) noexcept;
 
  private:
   // Returns the size of the response, or nullopt if the replica does not serve the read's term.
   [[nodiscard]] std::optional<std::size_t> try_read(const Request& request, ResponseBuffer& buffer);
-  [[nodiscard]] std::vector<std::byte> apply_record(const Request& request);
+  [[nodiscard]] std::optional<std::size_t> execute_at_head(const Request& request,
+                                                           const ReplyAddress& address,
+                                                           ResponseBuffer& buffer) noexcept;
+  [[nodiscard]] std::vector<std::byte> apply_record(const Request& request) noexcept;
 
   // The caller of the following holds `mutex_`.
 

@@ -116,7 +116,7 @@ Status ShardedLink::inject_fault(NodeId node_id, LinkFault fault, Duration amoun
   return client_.send_batch(batch, Incarnation::none, Lane::words, timeouts_);
 }
 
-bool ShardedLink::send_batch(RequestBatch& batch, Lane lane) {
+bool ShardedLink::send_batch(RequestBatch& batch, Lane lane) try {
   if ((lost_shards_.empty() || prepare_read_only_batch(batch)) &&
       client_.send_batch(batch, incarnation_, choose_lane(lane), timeouts_)) {
     return true;
@@ -124,6 +124,10 @@ bool ShardedLink::send_batch(RequestBatch& batch, Lane lane) {
   record_loss(*client_.get_maps().get_map());
   detach();
   return false;
+} catch (...) {
+  // A change may still take effect, after the caller's later ones.
+  detach();
+  throw;
 }
 
 void ShardedLink::execute_operations(std::span<WordOperation> operations, bool is_ordered) {
