@@ -96,6 +96,7 @@ constexpr std::array kCoreCases{"allocation_refused",
                                 "transaction_aborted",
                                 "transaction_recovered",
                                 "write_superseded",
+                                "write_superseded_in_batch",
                                 "writer_cleaned"};
 
 constexpr std::array kDeviceCases{

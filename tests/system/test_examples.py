@@ -44,6 +44,11 @@ def test_batch_lookup(rack, start_example):
     assert stdout == b"a: first\nb: not_found\nc: " + b"x" * 64 + b"\n"
 
 
+def test_async_put(rack, start_example):
+    assert wait_for_output(start_example("async_put"))[0] == b"saved 1000 values\n"
+    assert rack.get_value("square-999", tenant="example") == b"998001"
+
+
 def test_read_section(start_example):
     stdout, _ = wait_for_output(start_example("read_section"))
     assert stdout == b"old head, old tail\nnew head ... new tail\n"

@@ -101,6 +101,7 @@ class IndexWriter {
   // Transaction::claim_descriptor for `is_urgent`.
   [[nodiscard]] Commit::Outcome try_commit_transaction(std::span<Commit* const> commits,
                                                        bool may_abort, Epoch epoch, bool is_urgent);
+  [[nodiscard]] bool supersedes_writes() const { return supersedes_writes_; }
   // As Transaction::take_pause.
   [[nodiscard]] bool take_pause() { return transaction_.take_pause(); }
 

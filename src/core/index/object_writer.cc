@@ -40,37 +40,40 @@ void ObjectWriter::add_object(Slot slot, const Probe& probe, const ObjectHeader&
       append_bytes(append_bytes(start + header.get_key_position(), to_bytes(probe.key.tenant)),
                    to_bytes(probe.key.name));
   if (header.is_large()) {
-    store_chunks(offset + size, header, identity, value, start + header.get_table_position());
+    store_chunks(offset + size, identity, value, start + header.get_table_position());
     store_staged_bytes();
   } else {
     append_bytes(key_end, value);
   }
 }
 
-// Chunks are stored soon after they are hashed, while the processor still caches them, and several
-// at once, because a store may be a round trip.
-void ObjectWriter::store_chunks(PoolOffset offset, const ObjectHeader& header,
-                                std::uint64_t identity, Bytes value, std::byte* checksums) {
+void ObjectWriter::store_chunks(PoolOffset offset, std::uint64_t identity, Bytes value,
+                                std::byte* checksums) {
+  for (std::size_t index = 0; index * kChunkBytes < value.size(); ++index) {
+    appender_.get_progress().increment_count();
+    const Bytes rest = value.subspan(index * kChunkBytes);
+    const std::uint64_t checksum = ObjectHeader::compute_checksum(
+        identity, index, rest.first(std::min(kChunkBytes, rest.size())));
+    std::memcpy(checksums + index * kWordBytes, &checksum, kWordBytes);
+  }
+  const std::size_t whole_bytes = value.size() / kLineBytes * kLineBytes;
+  std::array<std::byte, kLineBytes> last_line{};
+  std::ranges::copy(value.subspan(whole_bytes), last_line.begin());
+  const std::array parts{LineWrite{offset, value.first(whole_bytes)},
+                         LineWrite{offset + whole_bytes, last_line}};
+  const std::span writes = std::span(parts).first(whole_bytes == value.size() ? 1 : 2);
+  // The cache would add a copy, and lose lines that readers need.
+  if (!port_.has_network_latency()) return port_.commit(writes, {});
+  // Each part may take a round trip, which a slow network must not count as a stall.
   constexpr std::size_t kStoreBytes = 32 * kChunkBytes;
-  for (std::size_t first = 0; first < value.size(); first += kStoreBytes) {
-    const Bytes part = value.subspan(first, std::min(kStoreBytes, value.size() - first));
-    for (std::size_t position = 0; position < part.size(); position += kChunkBytes) {
+  for (const LineWrite& write : writes) {
+    for (std::size_t first = 0; first < write.bytes.size(); first += kStoreBytes) {
       appender_.get_progress().increment_count();
-      const std::size_t index = (first + position) / kChunkBytes;
-      const Bytes chunk = part.subspan(position, std::min(kChunkBytes, part.size() - position));
-      const std::uint64_t checksum = ObjectHeader::compute_checksum(identity, index, chunk);
-      std::memcpy(checksums + index * kWordBytes, &checksum, kWordBytes);
-    }
-    const std::size_t whole_bytes = part.size() / kLineBytes * kLineBytes;
-    if (whole_bytes != 0) port_.store(offset + first, part.first(whole_bytes));
-    if (whole_bytes != part.size()) {
-      std::array<std::byte, kLineBytes> last_line{};
-      std::ranges::copy(part.subspan(whole_bytes), last_line.begin());
-      port_.store(offset + first + whole_bytes, last_line);
+      port_.store(write.offset + first,
+                  write.bytes.subspan(first, std::min(kStoreBytes, write.bytes.size() - first)));
     }
   }
-  if (!RACKPOOL_MUTANT(skip_object_flush))
-    port_.flush(offset, round_up(header.value_size, kLineBytes));
+  if (!RACKPOOL_MUTANT(skip_object_flush)) port_.flush(offset, round_up(value.size(), kLineBytes));
 }
 
 void ObjectWriter::store_staged_bytes() {

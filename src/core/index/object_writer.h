@@ -21,8 +21,7 @@ class ObjectWriter {
   void flush_objects();
 
  private:
-  void store_chunks(PoolOffset offset, const ObjectHeader& header, std::uint64_t identity,
-                    Bytes value, std::byte* checksums);
+  void store_chunks(PoolOffset offset, std::uint64_t identity, Bytes value, std::byte* checksums);
   void store_staged_bytes();
 
   Port& port_;

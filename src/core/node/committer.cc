@@ -169,7 +169,10 @@ void Committer::commit_one(Commit& commit) {
 
 void Committer::attempt_first_writes(std::span<Publish> publishes) {
   commits_.clear();
+  superseded_.clear();
   std::bitset<4096> seen_hashes;
+  // Of keys with a write that neither is attempted nor can be superseded.
+  std::bitset<4096> waiting_hashes;
   const std::uint64_t reserved_filter = reservation_.get_foreign_filter();
   for (Publish& publish : publishes) {
     const Probe& probe = publish.commit.probe;
@@ -178,10 +181,19 @@ void Committer::attempt_first_writes(std::span<Publish> publishes) {
       deferred_filter_ = reserved_filter;
     }
     const auto has_same_key = [&](const Commit* other) { return probe.has_same_key(other->probe); };
-    if (seen_hashes[probe.hash % seen_hashes.size()] && std::ranges::any_of(commits_, has_same_key))
-      continue;
-    seen_hashes[probe.hash % seen_hashes.size()] = true;
-    commits_.push_back(&publish.commit);
+    const std::size_t bit = probe.hash % seen_hashes.size();
+    const auto earlier =
+        seen_hashes[bit] ? std::ranges::find_if(commits_, has_same_key) : commits_.end();
+    seen_hashes[bit] = true;
+    if (earlier == commits_.end()) {
+      commits_.push_back(&publish.commit);
+    } else if (index_.supersedes_writes() && !waiting_hashes[bit] && !(*earlier)->expected &&
+               !publish.commit.expected) {
+      superseded_.emplace_back(std::exchange(*earlier, &publish.commit),
+                               earlier - commits_.begin());
+    } else if (!RACKPOOL_MUTANT(supersede_across_conditional_write)) {
+      waiting_hashes[bit] = true;
+    }
   }
   index_.reserve_scratch(commits_.size());
   if (!commits_.empty()) {
@@ -190,6 +202,13 @@ void Committer::attempt_first_writes(std::span<Publish> publishes) {
   }
   index_.report_damage();
   for (const Commit* commit : commits_) objects_.discard_unlinked(*commit);
+  for (const auto& [commit, successor_index] : superseded_) {
+    const Outcome outcome = commits_[successor_index]->outcome;
+    if (outcome != Outcome::committed && outcome != Outcome::superseded) continue;
+    RACKPOOL_EVENT(write_superseded_in_batch);
+    commit->outcome = Outcome::superseded;
+    commit->unlinked = {};
+  }
 }
 
 // It ends before a write that is decided but not committed, since its caller may still repeat that.

@@ -19,8 +19,9 @@ class Committer {
   bool check_conditions(std::span<Publish> publishes);
   // Sets `commit.outcome`. It is `retry` only after a timeout or a fence.
   void commit_one(Commit& commit);
-  // Makes one attempt at the first write of each key, in the round trips of one. The other writes
-  // keep the outcome `retry`.
+  // Makes one attempt at the first write of each key, in the round trips of one. If a key's first
+  // writes are unconditional, it attempts the last of those, whose success supersedes the earlier
+  // ones. The other writes keep the outcome `retry`.
   void attempt_first_writes(std::span<Publish> publishes);
   // The same, but for all writes, and none commits before one that it follows. The write before the
   // first is complete. Returns how many it has committed.
@@ -75,6 +76,8 @@ class Committer {
 
   // Scratch for one call.
   std::vector<Commit*> commits_;
+  // Each commit with the index in `commits_` of the one that supersedes it.
+  std::vector<std::pair<Commit*, std::size_t>> superseded_;
   Failures failures_;
   // For each key, the sum of the slots with its tag that `find_busy_keys` has last loaded.
   std::array<std::uint64_t, kMaxAtomicWriteCount> slot_sums_{};

@@ -18,6 +18,7 @@ constexpr Duration kCoherentSpinDuration = 20us;
 // Any other thread then yields this long. A sleeping one costs the executor a wake-up, which delays
 // the other responses until their threads sleep too.
 constexpr Duration kYieldDuration = 500us;
+constexpr int kPausesPerClockRead = 32;
 // A response counts as late after this time, and again after each further interval.
 constexpr Duration kLateResponseInterval = 10ms;
 // A busy executor does not wake every waiter.
@@ -139,10 +140,7 @@ bool RequestRing::poll_completion(Ticket ticket) {
   if (collected_count_.load() >= end) return true;
   if (!RACKPOOL_MUTANT(skip_response_flush))
     options_.model.invalidate_range(get_response_line(end - 1), kLineBytes);
-  // The loop below verifies the line. A waiter that hashed it would slow the core's other thread.
-  if (native::load_cached_word(get_response_line(end - 1) + offsetof(Response, sequence)) !=
-      end - 1)
-    return false;
+  if (!may_have_response(ticket)) return false;
   if (const std::uint64_t first = collected_count_.load(); first + 1 < end) {
     const auto flush_earlier_lines = [&] {
       for (auto sequence = first; sequence + 1 < end; ++sequence) {
@@ -181,7 +179,14 @@ bool RequestRing::wait_for_completion(Ticket ticket) {
   while (!(is_complete = poll_completion(ticket))) {
     const TimePoint now = options_.runtime.get_time();
     if (now >= spin_end + yield_duration) break;
-    now < spin_end ? __builtin_ia32_pause() : std::this_thread::yield();
+    if (now >= spin_end) {
+      std::this_thread::yield();
+      continue;
+    }
+    // A thread that only pauses and loads leaves its core to the core's other thread.
+    const int pause_count = options_.model.is_coherent() ? kPausesPerClockRead : 1;
+    for (int count = 0; count < pause_count && !may_have_response(ticket); ++count)
+      __builtin_ia32_pause();
   }
   if (!is_complete) is_complete = sleep_until_completion(ticket);
   if (is_complete) return true;

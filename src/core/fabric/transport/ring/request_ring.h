@@ -84,6 +84,12 @@ class RequestRing {
   [[nodiscard]] const std::byte* get_response_line(std::uint64_t sequence) const {
     return options_.file_memory + options_.layout.get_response(id_, sequence);
   }
+  // Loads one word of the last response line of `ticket` from the cache, and does not verify it.
+  [[nodiscard]] bool may_have_response(Ticket ticket) const {
+    const std::uint64_t sequence = to_integer(ticket) - 1;
+    return native::load_cached_word(get_response_line(sequence) + offsetof(Response, sequence)) ==
+           sequence;
+  }
   [[nodiscard]] std::optional<Response> load_response(std::uint64_t sequence) const;
 
   const RingOptions& options_;

@@ -11,8 +11,8 @@ constexpr std::size_t kMaxRoundLineCount = 1024;
 constexpr std::size_t kMaxRoundPayloadBytes = 4 * kPayloadRingBytes;
 // Beyond this, the processor's stream prefetcher takes over.
 constexpr std::size_t kMaxPrefetchBytes = 1024;
-// In request lines. A small put has about 7 misses, and a core keeps about 24 in flight.
-constexpr std::ptrdiff_t kPrefetchDistance = 3;
+// In request lines. A small put has about 7 misses, of which a core keeps 24 or more in flight.
+constexpr std::ptrdiff_t kPrefetchDistance = 6;
 constexpr std::uint64_t kNextBatchProbeInterval = 8;
 // An attach writes a record and a port's line. No command accesses or writes more than one word.
 constexpr std::size_t kMaxRoundWordCount =
@@ -170,6 +170,8 @@ void RingServer::begin_poll(bool should_poll_all) {
     return;
   }
   // No fence precedes these flushes: a stale line is only a request that is noticed later.
+  for (const Bytes payload : cached_payloads_) native::flush_range(payload.data(), payload.size());
+  cached_payloads_.clear();
   for (const std::size_t index : polled_rings_) {
     const Ring& ring = rings_[index];
     for (auto sequence = ring.first_cached_sequence;
@@ -349,13 +351,13 @@ void RingServer::serve_line(const ArrivedLine& arrived) {
 }
 
 bool RingServer::receive_payload(const Ring& ring, const Command& command,
-                                 MutableBytes& free_bytes) const {
+                                 MutableBytes& free_bytes) {
   const auto [position, size] = std::bit_cast<PayloadRange>(command.operand);
   if (std::uint64_t{position} + size > kPayloadRingBytes || size > free_bytes.size()) return false;
   const MutableBytes copy = free_bytes.first(size);
   native::load_cached_bytes(ring.payload + position, copy);
-  // The next attempt and the ring's next lap then find current lines, after the next poll's fence.
-  if (!RACKPOOL_MUTANT(skip_payload_flush)) model_.flush_range(ring.payload + position, size);
+  if (!model_.is_coherent() && !RACKPOOL_MUTANT(skip_payload_flush))
+    cached_payloads_.emplace_back(ring.payload + position, size);
   free_bytes = free_bytes.subspan(size);
   return RACKPOOL_MUTANT(skip_payload_checksum) || hash_bytes(copy) == command.expected;
 }

@@ -111,7 +111,7 @@ class RingServer {
   // Copies the lines of a write to the start of `free_bytes`, and removes that part. Returns false
   // if they have not arrived intact.
   [[nodiscard]] bool receive_payload(const Ring& ring, const Command& command,
-                                     MutableBytes& free_bytes) const;
+                                     MutableBytes& free_bytes);
   // Removes the lines of a write from `payload`.
   [[nodiscard]] std::uint64_t execute_command(Incarnation issuer, ExchangeChain& chain,
                                               const Command& command, Bytes& payload);
@@ -142,6 +142,9 @@ class RingServer {
   // A private copy for one request line, because a node can change its ring after the verification.
   std::vector<std::byte> payload_;
   std::size_t round_payload_bytes_ = 0;
+  // Across hosts: the payloads that it has loaded. The next poll flushes them, after the responses,
+  // so that a further attempt and the ring's next lap find current lines.
+  std::vector<Bytes> cached_payloads_;
   std::vector<Response> responses_;
   bool has_ended_port_ = false;
 
