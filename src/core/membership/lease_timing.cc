@@ -41,9 +41,10 @@ LeaseTiming::LeaseTiming(const PoolParameters& parameters, bool has_network_late
   // A deferred record is at least one interval old when it is stored. Most of the slack stays for
   // the takeover, the revocations and the rollback after many nodes have failed at once.
   if (defers_renewal) max_heartbeat_age += compute_slack(parameters) / 8;
-  // A section of a dozen round trips slows down with the network. A node that still renews needs no
-  // takeover and only a small rollback, so its sections get half of the slack.
-  if (has_network_latency) max_lease_age += compute_slack(parameters) / 2;
+  // A section of a dozen round trips slows down with the network. A deferred lease is never newer
+  // than its heartbeat, and a section adds to that age. A node that still renews needs no takeover
+  // and only a small rollback, so its sections get half of the slack.
+  if (has_network_latency || defers_renewal) max_lease_age += compute_slack(parameters) / 2;
   // Without a standby ticker, a takeover also waits for two renewals.
   min_stall =
       compute_yield_duration({}) + (defers_renewal ? parameters.renew_deadline / 2 : Duration{});

@@ -75,10 +75,11 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       sections_(load_first_epoch(), port),
       history_(timing_.max_heartbeat_age, timing_.max_counted_gap, layout.parameters.tick_interval,
                timing_.min_stall),
-      // Over a network, `max_lease_age` already allows for a stall.
+      // A longer `max_lease_age` already allows for a stall.
       lease_history_(timing_.max_lease_age, timing_.max_counted_gap,
                      layout.parameters.tick_interval,
-                     port.has_network_latency() ? Duration::max() : timing_.min_stall),
+                     timing_.max_lease_age > layout.parameters.renew_deadline ? Duration::max()
+                                                                              : timing_.min_stall),
       boost_history_(timing_.boost_age, timing_.max_counted_gap, layout.parameters.tick_interval),
       extension_history_(timing_.lock_extension, timing_.lock_extension,
                          layout.parameters.tick_interval),
