@@ -89,6 +89,23 @@ CONTRACT_TEST(ChainEndsAtItsFirstFailure) {
   EXPECT_EQ(port.load_word(kControl), 0U);
 }
 
+CONTRACT_TEST(CommitStoresItsLinesAndExecutesItsOperations) {
+  TestPort port(fabric, runtime, 0);
+  TestPort reader(fabric, runtime, 1);
+  const PoolOffset offset = port.claim_segment(0);
+  const ByteVector small = make_pattern(1, 128);
+  const ByteVector large = make_pattern(2, 2048);
+  std::array<WordOperation, 2> exchanges{
+      {{Kind::compare_exchange, kControl, 1, 0}, {Kind::compare_exchange, kControl + 8, 2, 9}}};
+  port->commit({{LineWrite{offset, small}, LineWrite{offset + 1024, large}}}, exchanges);
+  EXPECT_EQ(exchanges[0].result, 0U);
+  EXPECT_EQ(exchanges[1].result, 0U);
+  EXPECT_EQ(reader.load_word(kControl), 1U);
+  EXPECT_EQ(reader.load_word(kControl + 8), 0U);
+  EXPECT_TRUE(reader.load_fresh_bytes(offset, small.size()) == small);
+  EXPECT_TRUE(reader.load_fresh_bytes(offset + 1024, large.size()) == large);
+}
+
 CONTRACT_TEST(LoadsWordRangesAndLines) {
   TestPort port(fabric, runtime, 0);
   for (std::uint64_t index = 0; index < 32; ++index) port.fetch_add(kControl + index * 8, index);
@@ -302,6 +319,10 @@ CONTRACT_TEST(DeniedOperationsAreDroppedAndDetach) {
       [&](TestPort& port) { port.write_through(unowned, line); },
       [&](TestPort& port) { port.write_through(kControl, line); },
       [&](TestPort& port) { port.write_through(kGeometry.get_end_offset(), line); },
+      [&](TestPort& port) {
+        WordOperation increment{Kind::fetch_add, kControl, 1};
+        port->commit({{LineWrite{unowned, line}}}, {&increment, 1});
+      },
       [&](TestPort& port) { port.store_word(kControl, 1); },
       [&](TestPort& port) { execute_damaged(port, &WordOperation::operand, std::uint64_t{3}); },
       [&](TestPort& port) { execute_damaged(port, &WordOperation::expected, std::uint64_t{0}); },
