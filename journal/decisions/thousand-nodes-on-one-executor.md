@@ -31,3 +31,8 @@ three of the 32, and the others waited for their timers. A data request now spin
 
 **One failure is unexplained.** In one whole run of the tests, 121 healthy nodes were fenced in open read sections while the nodes joined, with ticks 100 ms apart. That run had 12%
 of steal time and used 488 processor-seconds. Five runs of its seed on the idle machine passed, with at most 2% and about 130, one of them with 66 GB of memory filled.
+
+**Part of the cause.** Renewals became deferred on every back end, but a lease still got its extra 0.5 s only over a network. A deferred lease is two renewals old
+before it is replaced, and never newer than the heartbeat. So the heartbeat's 1.125 s never applied, and any node that was 1 s late was reported as being in an
+open read section. Large racks now have the same limits on every back end. The failure did not recur before that change either, not even with the 1,000 nodes on 6
+cores, so it is unknown whether those nodes were less than 1.125 s late.
