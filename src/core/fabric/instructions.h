@@ -70,11 +70,7 @@ inline void stream_word(std::byte* address, std::uint64_t value) {
 }
 
 inline void stream_lines(std::byte* address, Bytes lines) {
-  [[maybe_unused]] const IgnoredRaceScope ignored_races;
-  for (std::size_t position = 0; position < lines.size(); position += sizeof(__m128i)) {
-    _mm_stream_si128(reinterpret_cast<__m128i*>(address + position),
-                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&lines[position])));
-  }
+  copy_lines_past_cache(lines.data(), address, lines.size());
 }
 
 #endif

@@ -1,5 +1,7 @@
 #include "core/fabric/line_copy.h"
 
+#include <immintrin.h>
+
 #include "core/fabric/sanitizers.h"
 
 namespace rackpool {
@@ -21,6 +23,15 @@ RACKPOOL_TARGET_AVX512 void copy_with_avx512(const std::byte* source, std::byte*
 RACKPOOL_TARGET_AVX2 void copy_with_avx2(const std::byte* source, std::byte* destination,
                                          std::size_t size) {
   copy_range<32>(source, destination, size);
+}
+
+// One store for each line, so that a fence behind them leaves room in the store queue.
+RACKPOOL_TARGET_AVX512 void stream_with_avx512(const std::byte* source, std::byte* destination,
+                                               std::size_t size) {
+  [[maybe_unused]] const IgnoredRaceScope ignored_races;
+  for (std::size_t index = 0; index < size; index += kLineBytes)
+    _mm512_stream_si512(reinterpret_cast<__m512i*>(destination + index),
+                        _mm512_loadu_si512(source + index));
 }
 
 }  // namespace
@@ -53,6 +64,15 @@ void copy_lines(const std::byte* source, std::byte* destination, std::size_t siz
       return copy_with_avx2(source, destination, size);
     default:
       return copy_range<16>(source, destination, size);
+  }
+}
+
+void copy_lines_past_cache(const std::byte* source, std::byte* destination, std::size_t size) {
+  if (get_vector_bytes() == kLineBytes) return stream_with_avx512(source, destination, size);
+  [[maybe_unused]] const IgnoredRaceScope ignored_races;
+  for (std::size_t index = 0; index < size; index += sizeof(__m128i)) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(destination + index),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(source + index)));
   }
 }
 

@@ -47,6 +47,9 @@ template <std::size_t kVectorBytes, typename... Destinations>
 // contract, so the thread sanitizer does not see these accesses.
 void copy_lines(const std::byte* source, std::byte* destination, std::size_t size);
 
+// The same with non-temporal stores. `destination` is aligned to a line.
+void copy_lines_past_cache(const std::byte* source, std::byte* destination, std::size_t size);
+
 // Loads from each page that begins in `range`, before stores to it. Linux maps 16 pages of a file
 // on the fault of a load, and only one on that of a store.
 void map_pages(Bytes range);

@@ -82,6 +82,7 @@ struct Command {
 // Line `sequence` of an incarnation's request ring.
 struct alignas(kLineBytes) RequestLine {
   using CommandChecksums = std::array<std::uint64_t, kCommandsPerLine>;
+  using Operations = std::array<WordOperation, kCommandsPerLine>;
 
   [[nodiscard]] static std::uint64_t make_tag(Incarnation incarnation, std::uint64_t sequence) {
     return to_integer(incarnation) | sequence << kIncarnationBits;
@@ -96,11 +97,16 @@ struct alignas(kLineBytes) RequestLine {
     }
     return result;
   }
-  // The parts of a line can arrive separately.
-  [[nodiscard]] bool is_valid(std::uint64_t expected_tag) const {
+  [[nodiscard]] Operations get_operations() const {
+    return {commands[0].get_operation(), commands[1].get_operation()};
+  }
+  // The parts of a line can arrive separately. `operations` is the result of `get_operations`.
+  [[nodiscard]] bool is_valid(std::uint64_t expected_tag, const Operations& operations) const {
     return tag == expected_tag &&
-           checksum == compute_checksum({commands[0].get_operation().checksum,
-                                         commands[1].get_operation().checksum});
+           checksum == compute_checksum({operations[0].checksum, operations[1].checksum});
+  }
+  [[nodiscard]] bool is_valid(std::uint64_t expected_tag) const {
+    return is_valid(expected_tag, get_operations());
   }
 
   std::uint64_t tag;

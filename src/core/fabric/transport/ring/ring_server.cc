@@ -169,6 +169,13 @@ void RingServer::begin_poll(bool should_poll_all) {
       __builtin_prefetch(rings_[index].get_line(rings_[index].next_sequence));
     return;
   }
+  // A thread cannot answer a response within one poll, so its ring waits for the next.
+  if (!should_poll_all) {
+    std::erase_if(polled_rings_, [this](std::size_t index) {
+      const Ring& ring = rings_[index];
+      return ring.answered_poll + 1 == poller_.get_poll_count() && !ring.had_next_batch;
+    });
+  }
   // No fence precedes these flushes: a stale line is only a request that is noticed later.
   for (const Bytes payload : cached_payloads_) native::flush_range(payload.data(), payload.size());
   cached_payloads_.clear();
@@ -322,7 +329,8 @@ void RingServer::serve_line(const ArrivedLine& arrived) {
   Ring& ring = *arrived.ring;
   if (arrived.sequence != ring.next_sequence) return;
   const auto line = load_cached_line<RequestLine>(ring.get_line(arrived.sequence));
-  if (!line.is_valid(RequestLine::make_tag(arrived.issuer, arrived.sequence))) return;
+  RequestLine::Operations operations = line.get_operations();
+  if (!line.is_valid(RequestLine::make_tag(arrived.issuer, arrived.sequence), operations)) return;
   const bool has_write = line.commands[0].kind == to_integer(kWriteKind);
   if (responses_.size() == kMaxRoundLineCount ||
       (has_write && round_payload_bytes_ >= kMaxRoundPayloadBytes)) {
@@ -337,6 +345,7 @@ void RingServer::serve_line(const ArrivedLine& arrived) {
   round_payload_bytes_ += payload_.size() - free_bytes.size();
   ring.prefetched_line_count = line.commands[0].following_line_count + 1U;
   ++ring.next_sequence;
+  if (ring.prefetched_line_count == 1) ring.answered_poll = poller_.get_poll_count();
 
   Response& response = responses_.emplace_back();
   response.incarnation = arrived.issuer;
@@ -345,8 +354,12 @@ void RingServer::serve_line(const ArrivedLine& arrived) {
   Bytes payload = payload_;
   for (std::size_t index = 0; index < kCommandsPerLine; ++index) {
     if (line.commands[index].is_present == 0) continue;
+    if (line.commands[index].is_ordered == 0) {
+      executor_.get_memory().begin_batch();
+      ring.chain = {};
+    }
     response.results[index] =
-        execute_command(arrived.issuer, ring.chain, line.commands[index], payload);
+        execute_command(arrived.issuer, ring.chain, operations[index], payload);
   }
 }
 
@@ -363,12 +376,7 @@ bool RingServer::receive_payload(const Ring& ring, const Command& command,
 }
 
 std::uint64_t RingServer::execute_command(Incarnation issuer, ExchangeChain& chain,
-                                          const Command& command, Bytes& payload) {
-  WordOperation operation = command.get_operation();
-  if (command.is_ordered == 0) {
-    executor_.get_memory().begin_batch();
-    chain = {};
-  }
+                                          WordOperation& operation, Bytes& payload) {
   if (operation.kind == kWriteKind) {
     const std::size_t size = std::bit_cast<PayloadRange>(operation.operand).size;
     executor_.write_lines(issuer, {operation.offset, payload.first(size)});

@@ -57,6 +57,8 @@ class RingServer {
     std::uint64_t prefetched_line_count = 1;
     // The last poll that found a request in it.
     std::uint64_t visited_poll = 0;
+    // The last poll whose round served the end of a batch.
+    std::uint64_t answered_poll = 0;
     // Of the last batch, whose lines may arrive in several rounds.
     ExchangeChain chain;
     // Whether the last probe after the end of a batch found another batch.
@@ -114,7 +116,7 @@ class RingServer {
                                      MutableBytes& free_bytes);
   // Removes the lines of a write from `payload`.
   [[nodiscard]] std::uint64_t execute_command(Incarnation issuer, ExchangeChain& chain,
-                                              const Command& command, Bytes& payload);
+                                              WordOperation& operation, Bytes& payload);
   // Returns whether the line held a new request.
   bool serve_host_request(std::size_t index);
   // Ends the service of the port's rings, unless their incarnation is attached.
