@@ -70,8 +70,8 @@ TEST_F(WriteKindTest, MisplacedKindsAreRefused) {
 }
 
 TEST_F(WriteKindTest, OrderedBatchAppliesRepeatedKeysAndConditionsInOrder) {
-  std::vector<std::string> texts;
-  for (int index = 0; index < 1000; ++index) texts.push_back(std::to_string(index));
+  std::vector<std::string> texts(1000);
+  for (std::size_t index = 0; index < texts.size(); ++index) texts[index] = std::to_string(index);
   std::vector<Write> writes;
   std::map<std::string_view, std::string_view> expected_values;
   for (std::size_t index = 0; index < texts.size(); ++index) {

@@ -18,7 +18,7 @@ using testing::StartsWith;
 // Calls `action` once, before the step that `remaining_step_count` selects. Only the steps of the
 // thread that owns it count. A step is one word operation or one line.
 struct Interruption {
-  int remaining_step_count = -1;
+  int remaining_step_count = 0;
   std::function<void(Link&)> action;
   // If set, only the word operations that it accepts are steps.
   std::function<bool(const WordOperation&)> filter;
@@ -53,8 +53,8 @@ class InterruptedLink final : public Link {
 
  private:
   void take_step() {
-    if (interruption.remaining_step_count >= 0 && interruption.remaining_step_count-- == 0)
-      std::exchange(interruption.action, {})(*link_);
+    if (!interruption.action) return;
+    if (interruption.remaining_step_count-- == 0) std::exchange(interruption.action, {})(*link_);
   }
 
   std::unique_ptr<Link> link_;

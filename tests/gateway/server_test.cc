@@ -54,6 +54,7 @@ class ServerTest : public test::RackFixture {
 
 TEST_F(ServerTest, ConnectionsThatKeepChangingTheirTenantKeepTheirOrder) {
   std::vector<std::jthread> threads;
+  threads.reserve(4);
   for (int index = 0; index < 4; ++index) {
     threads.emplace_back([this, index] {
       std::string requests;

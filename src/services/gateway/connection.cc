@@ -42,7 +42,7 @@ std::size_t Connection::receive_requests(std::uint32_t events) {
   const std::optional<std::size_t> size = stream_.receive_bytes(space);
   has_input_ended_ = !size;
   has_filled_space_ = size == space.size();
-  if (size.value_or(0) == 0) return 0;
+  if (!size || *size == 0) return 0;
   input.commit(*size);
   client_.has_request = true;
   return *size;

@@ -66,7 +66,7 @@ void EventLoop::run_until_stopped(const std::stop_token& stop_token) {
       counters_.dropped_connection_count += entries_.size();
       active_entries_.clear();
       while (!entries_.empty()) remove_entry(entries_.front());
-      processor_.emplace(store_);
+      processor_ = std::make_unique<RequestProcessor>(store_);
     }
     if (acceptor_ == nullptr && entries_.empty() &&
         empty_sweep_count_ * kSweepInterval >= kIdleDuration && threads_.try_retire_loop(handle_))
@@ -152,8 +152,9 @@ void EventLoop::add_entry(std::unique_ptr<Connection> connection) {
   entry.position = std::prev(entries_.end());
   entry.connection->get_client().token_serial = 0;
   activate_entry(entry);
-  if (!control_epoll(epoll_.get(), EPOLL_CTL_ADD, entry.connection->get_descriptor(),
-                     entry.awaited_events = EPOLLIN, &entry))
+  entry.awaited_events = EPOLLIN;
+  if (!control_epoll(epoll_.get(), EPOLL_CTL_ADD, entry.connection->get_descriptor(), EPOLLIN,
+                     &entry))
     drop_connection(entry, "ERR max number of clients reached");
 }
 

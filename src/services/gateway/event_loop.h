@@ -60,7 +60,7 @@ class EventLoop {
   Counters& counters_;
   FileDescriptor epoll_;
   TenantStore store_;
-  std::optional<RequestProcessor> processor_{store_};
+  std::unique_ptr<RequestProcessor> processor_ = std::make_unique<RequestProcessor>(store_);
   // Oldest first.
   std::list<Entry> entries_;
   // Those that the next or current iteration serves.

@@ -62,7 +62,8 @@ class ReplyWriter {
     } else {
       end = std::to_chars(line + 1, line + kMaxBulkOverheadBytes - 4, number).ptr;
     }
-    std::memcpy(end, "\r\n", 2);
+    end[0] = '\r';
+    end[1] = '\n';
     return static_cast<std::size_t>(end + 2 - line);
   }
   void add_header(char type, std::int64_t number) {

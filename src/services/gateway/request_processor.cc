@@ -96,8 +96,7 @@ std::string RequestProcessor::check_request(const Client& client, const Command*
   return {};
 }
 
-void RequestProcessor::queue_request(Client& client, Arguments arguments) {
-  CommandQueue& queue = *client.queue;
+void RequestProcessor::queue_request(Client& client, CommandQueue& queue, Arguments arguments) {
   if (!queue.is_aborted) encode_request(arguments, queue.requests);
   if (queue.requests.get_size() > kTenantLimits.max_request_bytes) {
     return refuse_request(client, fmt::format("ERR the transaction exceeds {} bytes",
@@ -169,7 +168,7 @@ void RequestProcessor::execute_request(Client& client, std::string_view input) {
     command != nullptr && command->name == "exec" ? abort_exec(client, error)
                                                   : refuse_request(client, error);
   } else if (client.queue && command->kind != Kind::control && command->kind != Kind::handshake) {
-    queue_request(client, call.arguments);
+    queue_request(client, *client.queue, call.arguments);
   } else if (command->kind == Kind::value || command->kind == Kind::counter) {
     return execute_value_command(call, *command, input);
   } else {

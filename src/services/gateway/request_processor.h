@@ -41,7 +41,7 @@ class RequestProcessor {
   // Returns the error with which the request is refused, if any.
   [[nodiscard]] static std::string check_request(const Client& client, const Command* command,
                                                  Arguments arguments);
-  static void queue_request(Client& client, Arguments arguments);
+  static void queue_request(Client& client, CommandQueue& queue, Arguments arguments);
   void execute_value_command(Call& call, const Command& command, std::string_view input);
   static void erase_singly(Call& call);
 

@@ -92,6 +92,7 @@ std::vector<std::string> list_violations(const Features& features, Writer write,
 Status raise_in_order(Session& session, const Features& features, std::size_t node_index,
                       std::uint64_t round) {
   std::vector<Write> writes;
+  writes.reserve(kKeys.size());
   Counters counters;
   if (node_index == 1) RACKPOOL_TRY(counters.load_values(session, {.reads_snapshots = false}));
   for (std::size_t index = 0; index < kKeys.size(); ++index) {
