@@ -11,6 +11,7 @@ set_target_properties(rackpool_pool PROPERTIES OUTPUT_NAME rackpool-pool)
 target_compile_options(rackpool_pool PRIVATE -O1)
 target_link_libraries(rackpool_pool PRIVATE rackpool_control rackpool_pool_process CLI11::CLI11)
 
-add_executable(rackpool-device device_main.cc device_process.cc device_server.cc process_setup.cc)
+add_executable(rackpool-device device_connections.cc device_main.cc device_process.cc
+                               device_server.cc process_setup.cc)
 target_link_libraries(rackpool-device PRIVATE rackpool_control rackpool_device rackpool_pool_process
                                               OpenSSL::SSL)

@@ -1,17 +1,13 @@
 #include "services/pool_process/device_server.h"
 
-#include <sys/epoll.h>
 #include <sys/socket.h>
 
-#include <shared_mutex>
 #include <thread>
-#include <unordered_map>
 
 #include "core/base/cores.h"
 #include "core/base/errors.h"
-#include "core/base/file_descriptor.h"
 #include "core/fabric/shard/wire.h"
-#include "core/fabric/transport/tcp/message_stream.h"
+#include "services/pool_process/device_connections.h"
 
 namespace rackpool::tcp {
 namespace {
@@ -22,27 +18,16 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMaxUnsentResponseBytes = std::size_t{1} << 20;
 // A head sends the records again that this limit drops.
 constexpr std::size_t kMaxUnsentRecordBytes = std::size_t{64} << 20;
-constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kReconnectInterval = 20ms;
 constexpr int kStopCheckIntervalMs = 100;
 
-struct DeviceConnection {
-  template <typename Argument>
-  DeviceConnection(std::uint64_t connection_id, asio::ssl::context& context, Argument&& argument)
-      : id(connection_id),
-        is_outgoing(!std::is_same_v<Argument, ProcessLocalDescriptor>),
-        stream(context, std::forward<Argument>(argument)) {}
+// Heartbeats wait for no other request, and leases for no page. The loops of all other requests
+// come next, and then those that compute handshakes.
+constexpr std::size_t kControlLoop = 0;
+constexpr std::size_t kLeaseLoop = 1;
+constexpr std::size_t kFirstDataLoop = 2;
 
-  const std::uint64_t id;
-  const bool is_outgoing;
-  const TimePoint start_time = get_system_runtime().get_time();
-  // Guards `stream`. A replica's lock may be held while it is taken, and never the reverse. Only
-  // the connection's own event loop receives, so a message stays valid without it.
-  std::mutex mutex;
-  MessageStream stream;
-  // Of the latest request of the lease lane. For the connection's own event loop.
-  Incarnation lease_issuer = Incarnation::none;
-};
+using ConnectionPointer = ConnectionTable::Pointer;
 
 class ScratchBuffer final : public shard::ResponseBuffer {
  public:
@@ -56,6 +41,15 @@ class ScratchBuffer final : public shard::ResponseBuffer {
   MutableBytes space_;
 };
 
+struct LoopState {
+  ScratchBuffer buffer;
+  // Those on which this thread has queued messages since it last waited.
+  std::vector<ConnectionPointer> unflushed_connections;
+};
+
+// Null outside the event loops.
+thread_local LoopState* current_loop = nullptr;
+
 // Closes the connection of a machine that has fallen silent.
 void enable_keepalive(int socket) {
   for (const auto& [level, name, value] :
@@ -68,7 +62,10 @@ void enable_keepalive(int socket) {
 class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransport {
  public:
   explicit EpollDeviceServer(DeviceServerOptions options)
-      : options_(std::move(options)), peer_ids_(options_.device_addresses.size()) {}
+      : options_(std::move(options)),
+        data_loop_count_(options_.thread_count != 0 ? options_.thread_count : get_core_count()),
+        handshake_loop_count_((data_loop_count_ + 1) / 2),
+        peer_ids_(options_.device_addresses.size()) {}
 
   ~EpollDeviceServer() override {
     for (std::jthread& thread : threads_) thread.request_stop();
@@ -94,18 +91,21 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
         ::listen(listener_.get(), SOMAXCONN) != 0) {
       return make_system_error(concatenate("cannot listen on ", endpoint));
     }
-    loops_.resize(options_.thread_count != 0 ? options_.thread_count : get_core_count());
-    for (FileDescriptor& loop : loops_) {
-      loop = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));
-      if (!loop) return make_system_error("cannot create an event loop");
+    const std::size_t loop_count = get_first_handshake_loop() + handshake_loop_count_;
+    RACKPOOL_TRY(connections_.create_loops(loop_count));
+    for (std::size_t index = 0; index < loop_count; ++index) {
+      start_thread("device-server", [this, index, state = LoopState(),
+                                     ready = std::vector<ConnectionPointer>()]() mutable {
+        connections_.wait_for_events(index, ready);
+        if (index < get_first_handshake_loop()) return serve_connections(ready, state);
+        for (const ConnectionPointer& connection : ready) assign_connection(connection);
+      });
     }
-    for (const FileDescriptor& loop : loops_)
-      start_thread("device-server", [this, &loop] { run_events(loop); });
     start_thread("device-accept", [this] { accept_connection(); });
     start_thread("device-tick", [this] { run_tick(); });
     for (std::size_t peer = 0; peer < peer_ids_.size(); ++peer) {
       if (peer != to_integer(options_.device))
-        start_thread("device-connect", [this, peer] { maintain_peer_connection(peer); });
+        start_thread("device-connect", [this, peer] { maintain_peer_connections(peer); });
     }
     return {};
   }
@@ -121,56 +121,28 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
   void set_cut(bool drops_incoming, bool drops_outgoing) override {
     const bool was_cut = drops_incoming_.exchange(drops_incoming);
     if (!drops_outgoing_.exchange(drops_outgoing) && !was_cut) return;
-    for (const auto& connection : list_connections()) close_connection(*connection);
+    for (const auto& connection : connections_.list_connections())
+      connections_.remove_connection(connection);
   }
 
  private:
   template <typename Step>
   void start_thread(const char* name, Step run_step) {
-    threads_.emplace_back([run_step](const std::stop_token& stop_token) {
-      while (!stop_token.stop_requested()) run_step();
-    });
+    threads_.emplace_back(
+        [run_step = std::move(run_step)](const std::stop_token& stop_token) mutable {
+          while (!stop_token.stop_requested()) run_step();
+        });
     pthread_setname_np(threads_.back().native_handle(), name);
   }
 
-  [[nodiscard]] int get_loop(const DeviceConnection& connection) const {
-    return loops_[connection.id % loops_.size()].get();
+  [[nodiscard]] std::size_t get_first_handshake_loop() const {
+    return kFirstDataLoop + data_loop_count_;
   }
 
-  // The events are edge-triggered, so a thread that leaves bytes unsent need not wake the loop.
-  template <typename Argument>
-  std::uint64_t add_connection(asio::ssl::context& context, Argument argument) {
-    const auto connection =
-        std::make_shared<DeviceConnection>(++last_id_, context, std::move(argument));
-    const std::scoped_lock lock(connections_mutex_);
-    epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLET, .data = {.u64 = connection->id}};
-    if (!connection->stream.has_failed() &&
-        ::epoll_ctl(get_loop(*connection), EPOLL_CTL_ADD, connection->stream.get_descriptor(),
-                    &event) == 0) {
-      connections_.emplace(connection->id, connection);
-    }
-    return connection->id;
-  }
-
-  std::shared_ptr<DeviceConnection> find_connection(std::uint64_t id) {
-    const std::shared_lock lock(connections_mutex_);
-    const auto found = connections_.find(id);
-    return found == connections_.end() ? nullptr : found->second;
-  }
-
-  std::vector<std::shared_ptr<DeviceConnection>> list_connections() {
-    const std::shared_lock lock(connections_mutex_);
-    std::vector<std::shared_ptr<DeviceConnection>> connections;
-    connections.reserve(connections_.size());
-    for (const auto& [id, connection] : connections_) connections.push_back(connection);
-    return connections;
-  }
-
-  // The caller holds a reference to `connection`.
-  void close_connection(DeviceConnection& connection) {
-    ::epoll_ctl(get_loop(connection), EPOLL_CTL_DEL, connection.stream.get_descriptor(), nullptr);
-    const std::scoped_lock lock(connections_mutex_);
-    connections_.erase(connection.id);
+  [[nodiscard]] std::size_t select_loop(MessageKind kind) {
+    if (kind == MessageKind::control) return kControlLoop;
+    if (kind == MessageKind::lease) return kLeaseLoop;
+    return kFirstDataLoop + data_connection_count_++ % data_loop_count_;
   }
 
   void accept_connection() {
@@ -180,24 +152,44 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
         [&] { return ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK); });
     if (!socket) return std::this_thread::sleep_for(kReconnectInterval);
     enable_keepalive(socket.get());
-    add_connection(*server_context_, std::move(socket));
+    const std::size_t loop_index =
+        get_first_handshake_loop() + socket.get() % handshake_loop_count_;
+    connections_.add_connection(
+        std::make_shared<ServedConnection>(*server_context_, std::move(socket)), loop_index);
+  }
+
+  // The kind of its first message selects a connection's loop.
+  void assign_connection(const ConnectionPointer& connection) {
+    std::unique_lock lock(connection->mutex);
+    connection->stream.send_queued();
+    const std::optional<MessageKind> kind = connection->stream.peek_kind();
+    const bool has_failed = connection->stream.has_failed();
+    lock.unlock();
+    if (kind) return connections_.move_connection(*connection, select_loop(*kind));
+    if (has_failed) connections_.remove_connection(connection);
   }
 
   // Each peer has a thread, because the resolution of its name may block.
-  void maintain_peer_connection(std::size_t peer) {
-    if (const auto connection = find_connection(peer_ids_[peer].load())) {
-      std::unique_lock lock(connection->mutex);
-      const TimePoint now = get_system_runtime().get_time();
-      const bool is_stalled = connection->stream.is_established()
-                                  ? connection->stream.is_stalled(now)
-                                  : now - connection->start_time > MessageStream::kStallTimeout / 2;
-      lock.unlock();
-      if (is_stalled) close_connection(*connection);
-    } else {
-      peer_ids_[peer].store(
-          add_connection(*client_context_, resolve_endpoint(options_.device_addresses[peer])));
+  void maintain_peer_connections(std::size_t peer) {
+    for (const MessageKind kind : {MessageKind::lease, MessageKind::shard}) {
+      std::atomic<std::uint64_t>& id = peer_ids_[peer][kind == MessageKind::lease ? 1 : 0];
+      if (const ConnectionPointer connection = connections_.find_connection(id.load())) {
+        remove_if_stalled(connection);
+        continue;
+      }
+      id.store(connections_.add_connection(
+          std::make_shared<ServedConnection>(*client_context_,
+                                             resolve_endpoint(options_.device_addresses[peer])),
+          select_loop(kind)));
     }
     std::this_thread::sleep_for(kReconnectInterval);
+  }
+
+  void remove_if_stalled(const ConnectionPointer& connection) {
+    std::unique_lock lock(connection->mutex);
+    const bool is_stalled = connection->stream.is_stalled(get_system_runtime().get_time());
+    lock.unlock();
+    if (is_stalled) connections_.remove_connection(connection);
   }
 
   void run_tick() {
@@ -205,27 +197,25 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
     if (shard::ShardServer* const shards = shards_.load()) shards->handle_tick();
     const TimePoint now = get_system_runtime().get_time();
     if (now < next_handshake_check_time_) return;
-    next_handshake_check_time_ = now + kHandshakeTimeout;
-    for (const auto& connection : list_connections()) {
-      std::unique_lock lock(connection->mutex);
-      const bool is_established = connection->stream.is_established();
-      lock.unlock();
-      if (!is_established && now - connection->start_time > kHandshakeTimeout)
-        close_connection(*connection);
-    }
+    next_handshake_check_time_ = now + MessageStream::kHandshakeTimeout;
+    for (const auto& connection : connections_.list_connections()) remove_if_stalled(connection);
   }
 
-  void run_events(const FileDescriptor& loop) {
-    thread_local ScratchBuffer buffer;
-    std::array<epoll_event, 64> events{};
-    const int count = ::epoll_wait(loop.get(), events.data(), events.size(), kStopCheckIntervalMs);
-    for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-      if (const auto connection = find_connection(event.data.u64))
-        serve_connection(*connection, buffer);
+  // The records and responses of one round leave together, and outside the replicas' locks.
+  void serve_connections(const std::vector<ConnectionPointer>& ready, LoopState& state) {
+    current_loop = &state;
+    for (const ConnectionPointer& connection : ready) {
+      if (!serve_connection(*connection, state.buffer)) connections_.remove_connection(connection);
     }
+    for (const ConnectionPointer& connection : state.unflushed_connections) {
+      const std::lock_guard lock(connection->mutex);
+      connection->stream.send_queued();
+    }
+    state.unflushed_connections.clear();
   }
 
-  void serve_connection(DeviceConnection& connection, ScratchBuffer& buffer) {
+  // Returns false if the connection has ended.
+  bool serve_connection(ServedConnection& connection, ScratchBuffer& buffer) {
     MessageStream& stream = connection.stream;
     std::unique_lock lock(connection.mutex);
     while (true) {
@@ -244,16 +234,16 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
       if (response && !drops_outgoing_.load())
         stream.queue_message(message->header.kind, message->header.tag, *response);
     }
-    if (!stream.has_failed()) return;
+    if (!stream.has_failed()) return true;
     const bool has_node_ended = stream.has_peer_closed() && !drops_incoming_.load() &&
                                 connection.lease_issuer != Incarnation::none;
     lock.unlock();
     if (has_node_ended) shards_.load()->detach_port(connection.lease_issuer);
-    close_connection(connection);
+    return false;
   }
 
   // Returns the response, unless there is none yet.
-  std::optional<Bytes> handle_message(DeviceConnection& connection, const Message& message,
+  std::optional<Bytes> handle_message(ServedConnection& connection, const Message& message,
                                       ScratchBuffer& buffer) {
     const auto copy_response = [&](Bytes response) {
       std::ranges::copy(response, buffer.reserve(response.size()).begin());
@@ -281,34 +271,39 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
     return size ? std::optional(buffer.get_bytes(*size)) : std::nullopt;
   }
 
-  void send_message(std::uint64_t connection_id, std::uint64_t tag, Bytes bytes) {
-    const auto connection = find_connection(connection_id);
+  void send_message(std::uint64_t connection_id, MessageKind kind, std::uint64_t tag, Bytes bytes) {
+    const ConnectionPointer connection = connections_.find_connection(connection_id);
     if (!connection || drops_outgoing_.load()) return;
     const std::lock_guard lock(connection->mutex);
     if (connection->is_outgoing && connection->stream.get_unsent_bytes() > kMaxUnsentRecordBytes)
       return;
-    connection->stream.queue_message(MessageKind::shard, tag, bytes);
-    connection->stream.send_queued();
+    connection->stream.queue_message(kind, tag, bytes);
+    if (current_loop == nullptr) return connection->stream.send_queued();
+    if (std::ranges::count(current_loop->unflushed_connections, connection) == 0)
+      current_loop->unflushed_connections.push_back(connection);
   }
 
   void send_response(const shard::ReplyAddress& address, Bytes response) override {
-    send_message(address.connection, address.tag, response);
+    send_message(address.connection, MessageKind::shard, address.tag, response);
   }
 
-  void send_peer_request(DeviceId device, ShardId /*shard*/, Bytes request) override {
-    send_message(peer_ids_.at(to_integer(device)).load(), 0, request);
+  // The root holds the leases.
+  void send_peer_request(DeviceId device, ShardId shard, Bytes request) override {
+    const bool is_root = shard == kRootShard;
+    send_message(peer_ids_.at(to_integer(device))[is_root ? 1 : 0].load(),
+                 is_root ? MessageKind::lease : MessageKind::shard, 0, request);
   }
 
   const DeviceServerOptions options_;
+  const std::size_t data_loop_count_;
+  const std::size_t handshake_loop_count_;
   std::unique_ptr<asio::ssl::context> server_context_;
   std::unique_ptr<asio::ssl::context> client_context_;
   FileDescriptor listener_;
-  std::vector<FileDescriptor> loops_;
-  std::shared_mutex connections_mutex_;
-  std::unordered_map<std::uint64_t, std::shared_ptr<DeviceConnection>> connections_;
-  std::atomic<std::uint64_t> last_id_{0};
-  // Of the connection to each other device.
-  std::vector<std::atomic<std::uint64_t>> peer_ids_;
+  ConnectionTable connections_;
+  std::atomic<std::size_t> data_connection_count_{0};
+  // For each other device, the connection of the other shards and that of the root.
+  std::vector<std::array<std::atomic<std::uint64_t>, 2>> peer_ids_;
   std::unique_ptr<shard::ShardServer> owned_shards_;
   std::atomic<shard::ShardServer*> shards_{nullptr};
   std::atomic<bool> drops_incoming_{false};

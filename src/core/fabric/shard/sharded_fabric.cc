@@ -23,8 +23,9 @@ class ShardedFabric final : public EmulatedFabric {
   }
 
   [[nodiscard]] Result<std::unique_ptr<Link>> attach(const AttachOptions& options) override {
-    RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
+    // A new channel may wait for its connections, which must not count against the first lease.
     std::unique_ptr<ShardedLink> link = create_link(options.node_count);
+    RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
     RACKPOOL_TRY(link->attach(options, first_record_word));
     return link;
   }

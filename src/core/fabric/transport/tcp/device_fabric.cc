@@ -7,7 +7,9 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/shard/sharded_fabric.h"
+#include "core/fabric/shard/wire.h"
 #include "core/fabric/transport/tcp/message_stream.h"
+#include "core/fabric/transport/tcp/pacer.h"
 
 namespace rackpool::tcp {
 namespace {
@@ -15,14 +17,10 @@ namespace {
 using shard::Call;
 using shard::Lane;
 
-// Shared by the channels of one fabric.
-struct DeviceDirectory {
-  std::vector<std::string> addresses;
-  // A name that could not be resolved at first is resolved again for each connection.
-  std::vector<Result<Endpoint>> endpoints;
-  OpenSslOwner<asio::ssl::context> context;
-  std::atomic<bool> was_access_denied{false};
-};
+// For all devices but one, and then for the last one, which may have failed. An unfinished
+// handshake continues at the connection's first use.
+constexpr Duration kPreconnectTimeout = std::chrono::seconds(5);
+constexpr Duration kMinLastPreconnectTimeout = std::chrono::milliseconds(100);
 
 // It belongs to one thread while it has pending calls, so no call waits for another thread.
 struct DeviceConnection {
@@ -37,6 +35,21 @@ struct DeviceConnection {
   std::vector<Call*> calls;
   std::uint64_t first_tag = 0;
   std::size_t pending_count = 0;
+  // Of the latest round trip.
+  TimePoint start_time;
+};
+
+// Shared by the channels of one fabric.
+struct DeviceDirectory {
+  std::vector<std::string> addresses;
+  // A name that could not be resolved at first is resolved again for each connection.
+  std::vector<Result<Endpoint>> endpoints;
+  OpenSslOwner<asio::ssl::context> context;
+  std::atomic<bool> was_access_denied{false};
+  Mutex mutex;
+  // By device, the idle connections of closed channels, apart from those of the lease lane. A join
+  // opens three channels in turn, and a handshake costs as much as a hundred requests.
+  std::vector<std::list<DeviceConnection>> spare_connections;
 };
 
 using ConnectionList = boost::container::small_vector<DeviceConnection*, 32>;
@@ -47,8 +60,12 @@ DeviceConnection* get_connection(const Call& call) {
 
 class DeviceChannel final : public shard::Channel {
  public:
-  explicit DeviceChannel(std::shared_ptr<DeviceDirectory> directory)
-      : directory_(std::move(directory)), idle_lists_(2 * directory_->addresses.size()) {}
+  DeviceChannel(std::shared_ptr<DeviceDirectory> directory, std::uint64_t node_count)
+      : directory_(std::move(directory)),
+        pacer_(get_system_runtime(), node_count),
+        idle_lists_(2 * directory_->addresses.size()) {
+    if (node_count > 1) connect_devices();
+  }
 
   void start(std::span<Call* const> calls) override {
     ConnectionList connections;
@@ -71,6 +88,7 @@ class DeviceChannel final : public shard::Channel {
     }
     for (DeviceConnection* const connection : connections) {
       if (is_closed_.load()) connection->stream.abort_connection();
+      connection->start_time = get_system_runtime().get_time();
       connection->stream.send_queued();
       if (connection->stream.has_failed()) release(*connection);
     }
@@ -87,7 +105,7 @@ class DeviceChannel final : public shard::Channel {
     boost::container::small_vector<pollfd, 32> requests;
     while (!connections.empty()) {
       requests.clear();
-      for (const DeviceConnection* const connection : connections)
+      for (DeviceConnection* const connection : connections)
         requests.push_back(connection->stream.get_poll_request());
       wait_for_sockets({requests.data(), requests.size()}, deadline - now);
       now = get_system_runtime().get_time();
@@ -96,6 +114,7 @@ class DeviceChannel final : public shard::Channel {
         if (requests[index].revents != 0) exchange_messages(connection);
         if (connection.stream.is_stalled(now)) connection.stream.abort_connection();
         if (connection.pending_count != 0 && !connection.stream.has_failed()) continue;
+        if (connection.pending_count == 0) record_round_trip(connection, now);
         release(connection);
         connections.erase(connections.begin() + static_cast<std::ptrdiff_t>(index));
       }
@@ -114,13 +133,63 @@ class DeviceChannel final : public shard::Channel {
   }
 
   void close() override {
+    pacer_.stop_pacing();
     const std::scoped_lock lock(mutex_);
-    is_closed_.store(true);
+    const std::scoped_lock spare_lock(directory_->mutex);
+    if (is_closed_.exchange(true)) return;
+    for (std::size_t device = 0; device < directory_->addresses.size(); ++device) {
+      std::list<DeviceConnection>& spares = directory_->spare_connections[device];
+      if (std::vector<DeviceConnection*>& idle = idle_lists_[2 * device];
+          spares.empty() && !idle.empty()) {
+        spares.splice(spares.end(), connections_, find_position(*idle.back()));
+        idle.pop_back();
+      }
+    }
     for (const DeviceConnection& connection : connections_)
       ::shutdown(connection.stream.get_descriptor(), SHUT_RDWR);
   }
 
+  void wait_for_admission(Duration timeout) override { pacer_.wait_for_admission(timeout); }
+  // A renewal is also a record and its acknowledgement between the root's members.
+  [[nodiscard]] Duration get_renewal_cost() const override { return 2 * pacer_.get_renewal_cost(); }
+
  private:
+  // No handshake then delays the first renewals, or a failover, in which all nodes ask every device
+  // for the map at once.
+  void connect_devices() {
+    const shard::RequestHeader header{.type = shard::RequestType::get_map, .term = kAllOnes};
+    std::vector<Call> calls(idle_lists_.size());
+    std::vector<Call*> pointers;
+    for (Call& call : calls) {
+      call.device = DeviceId{static_cast<std::uint32_t>(pointers.size() / 2)};
+      call.lane = pointers.size() % 2 == 0 ? Lane::words : Lane::lease;
+      call.request = shard::get_value_bytes(header);
+      call.state.store(Call::State::pending);
+      pointers.push_back(&call);
+    }
+    start(pointers);
+    const TimePoint start_time = get_system_runtime().get_time();
+    const auto get_elapsed_time = [&] { return get_system_runtime().get_time() - start_time; };
+    while (std::ranges::count_if(calls, &Call::is_pending) > 2 &&
+           get_elapsed_time() < kPreconnectTimeout)
+      wait(pointers, kMinLastPreconnectTimeout / 10);
+    wait(pointers, std::max(get_elapsed_time(), kMinLastPreconnectTimeout));
+    cancel(pointers);
+  }
+
+  // The caller holds `mutex_`.
+  std::list<DeviceConnection>::iterator find_position(const DeviceConnection& connection) {
+    return std::ranges::find_if(connections_, [&](auto& other) { return &other == &connection; });
+  }
+
+  // Only the lease lane's requests are all small. The first one of a connection has a handshake.
+  void record_round_trip(const DeviceConnection& connection, TimePoint now) {
+    if (connection.list_index % 2 == 0 || connection.first_tag == 0) return;
+    const Duration duration = now - connection.start_time;
+    shortest_round_trip_.store(std::min(shortest_round_trip_.load(), duration));
+    pacer_.record_delay(duration - shortest_round_trip_.load());
+  }
+
   static void exchange_messages(DeviceConnection& connection) {
     connection.stream.send_queued();
     while (connection.pending_count != 0) {
@@ -136,7 +205,14 @@ class DeviceChannel final : public shard::Channel {
   DeviceConnection* take_idle_connection(std::size_t list_index) {
     const std::scoped_lock lock(mutex_);
     std::vector<DeviceConnection*>& list = idle_lists_[list_index];
-    if (list.empty()) return nullptr;
+    if (list.empty()) {
+      if (list_index % 2 != 0 || is_closed_.load()) return nullptr;
+      const std::scoped_lock spare_lock(directory_->mutex);
+      std::list<DeviceConnection>& spares = directory_->spare_connections[list_index / 2];
+      if (spares.empty()) return nullptr;
+      connections_.splice(connections_.end(), spares, spares.begin());
+      return &connections_.back();
+    }
     DeviceConnection* const connection = list.back();
     list.pop_back();
     return connection;
@@ -178,12 +254,12 @@ class DeviceChannel final : public shard::Channel {
     std::list<DeviceConnection> node;
     const std::scoped_lock lock(mutex_);
     if (!has_failed) return idle_lists_[connection.list_index].push_back(&connection);
-    node.splice(node.end(), connections_, std::ranges::find_if(connections_, [&](auto& other) {
-                  return &other == &connection;
-                }));
+    node.splice(node.end(), connections_, find_position(connection));
   }
 
   const std::shared_ptr<DeviceDirectory> directory_;
+  Pacer pacer_;
+  std::atomic<Duration> shortest_round_trip_{Duration::max()};
   std::atomic<bool> is_closed_{false};
   Mutex mutex_;
   std::list<DeviceConnection> connections_;
@@ -199,14 +275,15 @@ Result<std::shared_ptr<Fabric>> open_device_fabric(
   const auto directory = std::make_shared<DeviceDirectory>();
   directory->context.reset(context.release());
   directory->addresses = addresses;
+  directory->spare_connections.resize(addresses.size());
   for (const std::string& address : addresses) {
     const Result<Endpoint>& endpoint = directory->endpoints.emplace_back(resolve_endpoint(address));
     if (has_error(endpoint, ErrorCode::invalid_argument)) return tl::unexpected(endpoint.error());
   }
   Result<std::shared_ptr<Fabric>> fabric = shard::open_sharded_fabric(
       get_system_runtime(),
-      [directory](std::uint64_t /*node_count*/) {
-        return std::make_unique<DeviceChannel>(directory);
+      [directory](std::uint64_t node_count) {
+        return std::make_unique<DeviceChannel>(directory, node_count);
       },
       addresses.size());
   if (fabric || !directory->was_access_denied.load()) return fabric;

@@ -35,7 +35,6 @@ MessageStream::MessageStream(asio::ssl::context& context, const Result<Endpoint>
     return;
   }
   disable_delay(socket_.get());
-  tls_.continue_handshake(error_);
 }
 
 MessageStream::MessageStream(asio::ssl::context& context, ProcessLocalDescriptor socket)
@@ -43,8 +42,27 @@ MessageStream::MessageStream(asio::ssl::context& context, ProcessLocalDescriptor
   disable_delay(socket_.get());
 }
 
-pollfd MessageStream::get_poll_request() const {
-  const bool has_output = const_cast<TlsEngine&>(tls_).get_output().get_size() != 0;
+// A refused connection thus costs no key exchange.
+bool MessageStream::finish_connect() {
+  if (!is_connecting_ || error_) return !error_;
+  pollfd request{.fd = socket_.get(), .events = POLLOUT};
+  if (::poll(&request, 1, 0) <= 0) return false;
+  is_connecting_ = false;
+  int result = 0;
+  socklen_t size = sizeof result;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &result, &size);
+  error_.assign(result, boost::system::system_category());
+  if (!error_) tls_.continue_handshake(error_);
+  return !error_;
+}
+
+bool MessageStream::is_stalled(TimePoint now) const {
+  if (!is_connecting_ && !tls_.is_established()) return now - progress_time_ > kHandshakeTimeout;
+  return (is_connecting_ || outstanding_count_ != 0) && now - progress_time_ > kStallTimeout;
+}
+
+pollfd MessageStream::get_poll_request() {
+  const bool has_output = is_connecting_ || tls_.get_output().get_size() != 0;
   return {.fd = socket_.get(),
           .events = static_cast<short>(has_output ? POLLIN | POLLOUT : POLLIN)};
 }
@@ -80,7 +98,7 @@ void MessageStream::check_transfer(ssize_t result) {
 
 void MessageStream::send_queued() {
   ByteQueue& ciphertext = tls_.get_output();
-  while (!error_) {
+  while (finish_connect()) {
     if (tls_.is_established()) tls_.refill_output(output_, error_);
     if (error_ || ciphertext.get_size() == 0) return;
     const ssize_t size =
@@ -131,8 +149,15 @@ std::optional<Message> MessageStream::take_message() {
 std::optional<Message> MessageStream::receive_message() {
   do {
     if (const std::optional<Message> message = take_message()) return message;
-  } while (!error_ && receive_plaintext());
+  } while (finish_connect() && receive_plaintext());
   return std::nullopt;
+}
+
+std::optional<MessageKind> MessageStream::peek_kind() {
+  while (input_.get_size() < sizeof(MessageHeader)) {
+    if (!finish_connect() || !receive_plaintext()) return std::nullopt;
+  }
+  return shard::WireReader(input_.get_bytes()).read_value<MessageHeader>().kind;
 }
 
 Result<Endpoint> resolve_endpoint(const std::string& address) {

@@ -37,6 +37,8 @@ class MessageStream {
   // A connection on which a response is overdue by this much may be in TCP's retransmission
   // backoff, so its user replaces it.
   static constexpr Duration kStallTimeout = std::chrono::seconds(2);
+  // Longer, because replacing the connections that wait for a busy device adds to its load.
+  static constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
 
   // Starts to connect to `endpoint`.
   MessageStream(asio::ssl::context& context, const Result<Endpoint>& endpoint);
@@ -44,17 +46,14 @@ class MessageStream {
   MessageStream(asio::ssl::context& context, ProcessLocalDescriptor socket);
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
-  [[nodiscard]] pollfd get_poll_request() const;
-  [[nodiscard]] bool is_established() const { return tls_.is_established(); }
+  [[nodiscard]] pollfd get_poll_request();
   [[nodiscard]] bool has_failed() const { return static_cast<bool>(error_); }
   // Whether the peer has closed the connection, as opposed to resetting it.
   [[nodiscard]] bool has_peer_closed() const { return error_ == asio::error::eof; }
   // `access_denied` if either side has rejected the other's certificate.
   [[nodiscard]] Error describe_failure() const;
-  // For a client.
-  [[nodiscard]] bool is_stalled(TimePoint now) const {
-    return outstanding_count_ != 0 && now - progress_time_ > kStallTimeout;
-  }
+  // Whether the peer is overdue with its part of the connection's setup, or with a response.
+  [[nodiscard]] bool is_stalled(TimePoint now) const;
   [[nodiscard]] std::size_t get_unsent_bytes() const { return output_.get_size(); }
 
   // Queues one message of `bytes` and then each part of `payload`.
@@ -64,6 +63,8 @@ class MessageStream {
   void send_queued();
   // Returns the next message, if it has arrived. Only the next call invalidates it.
   [[nodiscard]] std::optional<Message> receive_message();
+  // Returns the kind of the next message, if its header has arrived. It is not validated.
+  [[nodiscard]] std::optional<MessageKind> peek_kind();
   // Makes the destructor reset the connection, which detaches no port.
   void abort_connection();
 
@@ -71,17 +72,20 @@ class MessageStream {
   [[nodiscard]] std::optional<Message> take_message();
   // Returns whether it has made progress.
   [[nodiscard]] bool receive_plaintext();
+  // Returns whether the TCP connection exists, and then begins a client's handshake.
+  [[nodiscard]] bool finish_connect();
   void check_transfer(ssize_t result);
 
   ProcessLocalDescriptor socket_;
   TlsEngine tls_;
   const bool is_client_;
+  bool is_connecting_ = is_client_;
   SystemError error_;
   // Plaintext.
   ByteQueue input_;
   ByteQueue output_;
   std::size_t outstanding_count_ = 0;
-  TimePoint progress_time_;
+  TimePoint progress_time_ = get_system_runtime().get_time();
 };
 
 // Returns the first endpoint of HOST:PORT.
