@@ -82,15 +82,15 @@ LazyStartFixture::LazyStartFixture() {
   RACKPOOL_ASSERT(options_.signer_keys.add_keys(registry_.get_host(), get_key_pair().public_pem));
   // Held blobs must not cause takeovers or cancellations.
   options_.stall_timeout = std::chrono::minutes(5);
-  registry_.set_layer_hook([this](const MockRequest& request, MockResponse& response) {
+  registry_.set_layer_hook([gate = gate_](const MockRequest& request, MockResponse& response) {
     const std::string digest = request.target.substr(request.target.rfind('/') + 1);
-    const std::lock_guard lock(mutex_);
-    sent_bytes_by_digest_[digest] += response.body.size();
-    if (!held_digests_.contains(digest)) return;
-    ++held_request_count_;
-    response.before_chunk = [this, digest] {
-      std::unique_lock wait_lock(mutex_);
-      blobs_released_.wait(wait_lock, [&] { return !held_digests_.contains(digest); });
+    const std::lock_guard lock(gate->mutex);
+    gate->sent_bytes_by_digest[digest] += response.body.size();
+    if (!gate->held_digests.contains(digest)) return;
+    ++gate->held_request_count;
+    response.before_chunk = [gate, digest] {
+      std::unique_lock wait_lock(gate->mutex);
+      gate->released.wait(wait_lock, [&] { return !gate->held_digests.contains(digest); });
       return true;
     };
   });
@@ -153,26 +153,26 @@ registry::Reference LazyStartFixture::push_indexed_image(const std::string& repo
 }
 
 void LazyStartFixture::hold_blob(const registry::ContentDigest& digest) {
-  const std::lock_guard lock(mutex_);
-  held_digests_.insert(digest.to_string());
+  const std::lock_guard lock(gate_->mutex);
+  gate_->held_digests.insert(digest.to_string());
 }
 
 void LazyStartFixture::release_blobs() {
-  const std::lock_guard lock(mutex_);
-  held_digests_.clear();
-  blobs_released_.notify_all();
+  const std::lock_guard lock(gate_->mutex);
+  gate_->held_digests.clear();
+  gate_->released.notify_all();
 }
 
 void LazyStartFixture::wait_for_held_request() {
   ASSERT_TRUE(wait_until([&] {
-    const std::lock_guard lock(mutex_);
-    return held_request_count_ != 0;
+    const std::lock_guard lock(gate_->mutex);
+    return gate_->held_request_count != 0;
   }));
 }
 
 std::uint64_t LazyStartFixture::count_blob_bytes(const registry::ContentDigest& digest) {
-  const std::lock_guard lock(mutex_);
-  return sent_bytes_by_digest_[digest.to_string()];
+  const std::lock_guard lock(gate_->mutex);
+  return gate_->sent_bytes_by_digest[digest.to_string()];
 }
 
 Status LazyStartFixture::wait_until_verified(std::size_t node_index, const Chain& chain) {

@@ -40,11 +40,16 @@ class LazyStartFixture : public StoreFixture {
   StartIndexStatement statement_;
 
  private:
-  std::mutex mutex_;
-  std::condition_variable blobs_released_;
-  std::set<std::string> held_digests_;
-  std::size_t held_request_count_ = 0;
-  std::map<std::string, std::uint64_t> sent_bytes_by_digest_;
+  struct BlobGate {
+    std::mutex mutex;
+    std::condition_variable released;
+    std::set<std::string> held_digests;
+    std::size_t held_request_count = 0;
+    std::map<std::string, std::uint64_t> sent_bytes_by_digest;
+  };
+
+  // The registry's threads share it, because they outlive this class's members.
+  const std::shared_ptr<BlobGate> gate_ = std::make_shared<BlobGate>();
 };
 
 }  // namespace rackpool::image::testing

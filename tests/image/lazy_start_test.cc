@@ -300,6 +300,25 @@ TEST_F(LazyStartTest, StalledTablesOfTheIndexAreAbandoned) {
   EXPECT_GE(get_store().get_counters().fills.ignored_index_count, 1);
 }
 
+TEST_F(LazyStartTest, RegistryThatIgnoresRangesIsNotAskedForEachSpan) {
+  start_rack(1);
+  const auto reference = push_app();
+  hold_blob(statement_.pack.digest);
+  const Chain chain = start_image(0, reference).value();
+  wait_for_held_request();
+  registry_.set_layer_hook([layer = layer_](const MockRequest& request, MockResponse& response) {
+    if (request.target.ends_with(layer.digest.to_string())) response = {.body = layer.blob};
+  });
+  std::ignore = registry_.take_layer_bytes();
+  auto read = std::async(std::launch::async, [&] { return read_file(chain, "app/5-1048576"); });
+  // The second fetch begins after the first has failed, and sends no request.
+  EXPECT_TRUE(wait_until([&] { return get_store().get_counters().fills.miss_count >= 2; }));
+  release_blobs();
+  EXPECT_EQ(read.get(), layer_.entries[15].contents);
+  ASSERT_THAT(wait_until_verified(0, chain), IsOk());
+  EXPECT_LT(registry_.take_layer_bytes(), 3 * layer_.blob.size());
+}
+
 TEST_F(LazyStartTest, FillResumesAfterAnOutageOfTheRegistry) {
   start_rack(1);
   const auto reference = push_app();

@@ -1,5 +1,6 @@
 #include "services/image/fill/fill.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "core/base/checked_optional.h"
@@ -27,6 +28,7 @@ constexpr Duration kFirstRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
 // Repeating a wrong password could lock the account.
 constexpr Duration kMaxDenialRetryDelay = 30s;
+constexpr std::int64_t kMaxDownloadDelayFactor = 60;
 
 Duration get_retry_delay(std::uint64_t failure_count, const Status& status) {
   return std::min(
@@ -57,10 +59,10 @@ std::string make_fill_lock_name(const ImageRecord& record) {
                             record.get_claimed_chain_id().to_hex()});
 }
 
-void fill_layers(Context& context, const ImageRecord& record, PageFetcher& fetcher,
-                 std::span<const std::size_t> absent_indexes,
-                 const std::set<std::size_t>& rebuildable_indexes, PageFetcher::Spools* spools,
-                 const FetchControl& control) {
+Status fill_layers(Context& context, const ImageRecord& record, PageFetcher& fetcher,
+                   std::span<const std::size_t> absent_indexes,
+                   const std::set<std::size_t>& rebuildable_indexes, PageFetcher::Spools* spools,
+                   const FetchControl& control) {
   PageFetcher::Spools filled_spools;
   std::vector<std::size_t> rebuilt_indexes;
   for (const std::size_t index : absent_indexes) {
@@ -79,12 +81,7 @@ void fill_layers(Context& context, const ImageRecord& record, PageFetcher& fetch
                            own_control);
     });
   };
-  const Status status =
-      run_with_stall_timeout(context.options.stall_timeout, control, fetch_and_rebuild);
-  if (!status && !control.stop_token.stop_requested()) {
-    spdlog::warn("downloading whole layers of {}, because its start index has failed: {:?}",
-                 record.reference.to_string(), status.error().describe());
-  }
+  return run_with_stall_timeout(context.options.stall_timeout, control, fetch_and_rebuild);
 }
 
 bool is_index_rejected(Context& context, const ImageRecord& record, const Digest& index_digest) {
@@ -139,12 +136,12 @@ std::uint64_t Fill::get_missing_bytes() const {
 
 void Fill::run_fill() {
   const std::stop_token stop_token = stop_source_.get_token();
-  const TimePoint start_time = std::chrono::steady_clock::now();
   Status status;
   for (std::uint64_t failure_count = 0;
        verdict_ == Verdict::pending && !stop_token.stop_requested();) {
     // The first such error may come from a damaged spool, so the next attempt has none.
     const bool was_invalid = is_invalid_image(status);
+    const TimePoint attempt_time = clock_.get_time();
     status = catch_exceptions([&] {
       const auto fetcher = was_invalid ? nullptr : prepare_fetcher();
       return load_layers(fetcher.get()).and_then(std::bind_front(&Fill::compare_layers, this));
@@ -159,15 +156,20 @@ void Fill::run_fill() {
                    record_->reference.to_string(), record_->tenant, failure_count,
                    status.error().describe());
     }
+    // An attempt that fails at its end has downloaded the whole image.
+    const Duration download_duration = std::max(progress_time_.load(), attempt_time) - attempt_time;
+    const Duration delay =
+        get_retry_delay(failure_count, status) +
+        download_duration * std::min<std::int64_t>(failure_count - 1, kMaxDownloadDelayFactor);
     std::unique_lock lock(mutex_);
     status_ = status;
-    clock_.wait_until(retry_requested_, lock, stop_token,
-                      clock_.get_time() + get_retry_delay(failure_count, status),
+    clock_.wait_until(retry_requested_, lock, stop_token, clock_.get_time() + delay,
                       [&] { return status_.has_value(); });
   }
   if (verdict_ == Verdict::confirmed) {
-    spdlog::info("filled and verified {} for tenant {:?} in {}", record_->reference.to_string(),
-                 record_->tenant, format_duration(std::chrono::steady_clock::now() - start_time));
+    end_phase("verification");
+    spdlog::info("filled and verified {} for tenant {:?} ({})", record_->reference.to_string(),
+                 record_->tenant, fmt::join(phase_durations_, ", "));
   }
   // After an error, the store's maintenance repeats it.
   std::ignore = resolve_records();
@@ -178,6 +180,12 @@ void Fill::run_fill() {
   const auto fetches = std::exchange(fetches_, {});
   fetcher_.reset();
   lock.unlock();
+}
+
+void Fill::end_phase(std::string_view name) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  phase_durations_.push_back(
+      concatenate(name, ' ', format_duration(now - std::exchange(phase_start_time_, now))));
 }
 
 void Fill::retry_now() {
@@ -209,7 +217,9 @@ std::shared_ptr<PageFetcher> Fill::prepare_fetcher() {
   if (!fetcher) return nullptr;
   rebuilt_layers_.merge(fetcher->reuse_pages(list_earlier_pages(context_, claimed_record_))
                             .value_or(std::set<std::size_t>()));
+  phase_durations_.clear();
   load_pack(*fetcher);
+  end_phase("start pack");
   return fetcher;
 }
 
@@ -225,9 +235,9 @@ void Fill::load_pack(PageFetcher& fetcher) {
       record_progress();
       std::ignore = renew_deadline({});
     };
-    return run_with_stall_timeout(context_.options.stall_timeout,
-                                  {on_progress, stop_source_.get_token()},
-                                  std::bind_front(&PageFetcher::fetch_pack, &fetcher));
+    return run_with_stall_timeout(
+        context_.options.stall_timeout, {on_progress, stop_source_.get_token()},
+        std::bind_front(&PageFetcher::fetch_pack, &fetcher, rebuilt_layers_));
   };
   // The waiters of a complete pack need not take the lock one after another.
   const std::string name =
@@ -247,10 +257,16 @@ void Fill::load_pack(PageFetcher& fetcher) {
                                        .has_partial_results = true,
                                        .on_holder_progress = [&] { record_progress(); }});
   pack_deadline_ = TimePoint::min();
-  if (!status && !stop_source_.get_token().stop_requested()) {
-    spdlog::warn("cannot load the start pack of {}: {:?}", record_->reference.to_string(),
-                 status.error().describe());
+  report_failure("load the start pack", status);
+}
+
+void Fill::report_failure(std::string_view action, const Status& status) {
+  if (status || stop_source_.get_token().stop_requested() ||
+      !std::has_single_bit(++step_failure_count_)) {
+    return;
   }
+  spdlog::warn("cannot {} of {}: {:?}", action, record_->reference.to_string(),
+               status.error().describe());
 }
 
 Result<std::vector<ImageLayer>> Fill::load_layers(PageFetcher* fetcher) {
@@ -268,8 +284,10 @@ Result<std::vector<ImageLayer>> Fill::load_layers(PageFetcher* fetcher) {
   const auto load = [&](const std::function<void()>& report_progress) -> Status {
     const FetchControl control{[&] { report_progress(), record_progress(); }, stop_token};
     if (fetcher != nullptr) {
-      fill_layers(context_, claimed_record_, *fetcher, absent_indexes, rebuilt_layers_, &spools,
-                  control);
+      report_failure("fetch the spans",
+                     fill_layers(context_, claimed_record_, *fetcher, absent_indexes,
+                                 rebuilt_layers_, &spools, control));
+      end_phase("other pages");
       RACKPOOL_TRY(is_loaded());
     }
     RACKPOOL_ASSIGN(provided_layers, provide_layers(spools, control));

@@ -19,11 +19,11 @@ namespace rackpool::image {
 
 // Fetches the pages of the layers `absent_indexes` of `record`, and rebuilds those that are in
 // `rebuildable_indexes`. It skips the others if `spools` is null, and otherwise adds their complete
-// blobs to it. It only logs an error, because an ordinary load follows.
-void fill_layers(Context& context, const ImageRecord& record, PageFetcher& fetcher,
-                 std::span<const std::size_t> absent_indexes,
-                 const std::set<std::size_t>& rebuildable_indexes, PageFetcher::Spools* spools,
-                 const FetchControl& control);
+// blobs to it. After an error, an ordinary load can still succeed.
+[[nodiscard]] Status fill_layers(Context& context, const ImageRecord& record, PageFetcher& fetcher,
+                                 std::span<const std::size_t> absent_indexes,
+                                 const std::set<std::size_t>& rebuildable_indexes,
+                                 PageFetcher::Spools* spools, const FetchControl& control);
 
 // Whether a node has found that the index `index_digest` misstates the image of `record`.
 [[nodiscard]] bool is_index_rejected(Context& context, const ImageRecord& record,
@@ -88,6 +88,9 @@ class Fill {
   // Starts a fetch of the page unless one is running or due later. Returns the latest one's result.
   [[nodiscard]] Status advance_fetch(const std::shared_ptr<PageFetcher>& fetcher, PageId page);
   [[nodiscard]] bool is_pack_arriving() const;
+  // Logs some of the errors after which the fill can continue.
+  void report_failure(std::string_view action, const Status& status);
+  void end_phase(std::string_view name);
   void record_progress() { progress_time_ = clock_.get_time(); }
 
   Context& context_;
@@ -106,8 +109,11 @@ class Fill {
   std::atomic<TimePoint> progress_time_{TimePoint::min()};
   // Reads of the pack's pages wait for the pack until this time, which its progress renews.
   std::atomic<TimePoint> pack_deadline_{TimePoint::min()};
-  // Only `run_fill` uses it.
+  // Only `run_fill` uses these four.
   std::set<std::size_t> rebuilt_layers_;
+  std::uint64_t step_failure_count_ = 0;
+  TimePoint phase_start_time_ = std::chrono::steady_clock::now();
+  std::vector<std::string> phase_durations_;
 
   // Guards the members below.
   mutable std::mutex mutex_;

@@ -141,9 +141,12 @@ Status FillTable::rebuild_layers(ImageRecord& record, bool is_for_start,
     const auto image = earlier_pages.empty() ? nullptr : open_index(record, indexes, stop_token);
     if (!image) return {};
     PageFetcher fetcher(context_, page_buffer_, std::make_shared<ImageRecord>(record), image);
-    fill_layers(context_, record, fetcher, indexes,
-                fetcher.reuse_pages(earlier_pages).value_or(std::set<std::size_t>()),
-                /*spools=*/nullptr, {report_progress, stop_token});
+    const auto rebuildable_indexes =
+        fetcher.reuse_pages(earlier_pages).value_or(std::set<std::size_t>());
+    const Status status = fill_layers(context_, record, fetcher, indexes, rebuildable_indexes,
+                                      /*spools=*/nullptr, {report_progress, stop_token});
+    RACKPOOL_TRY(check_not_stopped(stop_token));
+    if (!status) report_ignored_index(context_, record, status.error().describe());
     return is_loaded().map([](bool) {});
   };
   return context_.pool.run_single_flight({.name = make_fill_lock_name(record),

@@ -153,8 +153,16 @@ void PageFetcher::protect_page(const PageRecord& page) {
 
 Status PageFetcher::fetch_range(const registry::Descriptor& blob, registry::ByteRange range,
                                 const registry::BlobSink& sink, const FetchControl& control) {
+  // Each request would otherwise download the blob from its start.
+  const auto check_ranges = [&]() -> Status {
+    if (!ignores_ranges_) return {};
+    return make_error(ErrorCode::unavailable, "the registry ignores range requests");
+  };
+  RACKPOOL_TRY(check_ranges());
   // An attempt with other credentials continues after the bytes that the sink has.
-  const auto forward_bytes = [&](Bytes bytes) {
+  const auto forward_bytes = [&](Bytes bytes) -> Status {
+    if (bytes.empty()) ignores_ranges_ = true;
+    RACKPOOL_TRY(check_ranges());
     control.report_progress();
     range = {range.offset + bytes.size(), range.length - bytes.size()};
     return sink(bytes);
@@ -182,15 +190,26 @@ Result<std::string> PageFetcher::fetch_bytes(const registry::Descriptor& blob,
   return text;
 }
 
-Status PageFetcher::fetch_pack(const FetchControl& control) {
+Status PageFetcher::fetch_pack(const std::set<std::size_t>& rebuilt_layers,
+                               const FetchControl& control) {
   receipts_.read_all_receipts();
+  // The pages to take from their spans, which a rebuild needs for their neighbours anyway.
+  std::map<std::size_t, std::set<std::uint64_t>> page_offsets_by_layer;
   const auto is_needed = [&](const PackFrame& frame) {
     const auto table = image_->tables.find(frame.layer_index);
-    return table != image_->tables.end() &&
-           std::ranges::any_of(frame.page_indexes, [&](std::uint32_t page_index) {
-             return page_index < table->second.table.shared.pages.size() &&
-                    !receipts_.is_supplied({frame.layer_index, page_index});
-           });
+    if (table == image_->tables.end()) return false;
+    std::vector<std::uint64_t> offsets;
+    for (const std::uint32_t page_index : frame.page_indexes) {
+      if (page_index < table->second.table.shared.pages.size() &&
+          !receipts_.is_supplied({frame.layer_index, page_index})) {
+        offsets.push_back(table->second.reader.get_page_range(page_index).begin);
+      }
+    }
+    if (!rebuilt_layers.contains(frame.layer_index) ||
+        2 * offsets.size() > frame.page_indexes.size())
+      return !offsets.empty();
+    page_offsets_by_layer[frame.layer_index].insert(offsets.begin(), offsets.end());
+    return false;
   };
   std::vector<std::span<const PackFrame>> requests;
   for (const PackFrame& frame : image_->index.pack_frames) {
@@ -201,9 +220,18 @@ Status PageFetcher::fetch_pack(const FetchControl& control) {
     }
     requests.back() = {requests.back().data(), requests.back().size() + 1};
   }
-  return run_downloads(requests.size(), control, [&](std::size_t step, const FetchControl& own) {
-    return fetch_frames(requests[step], own);
-  });
+  std::vector<PageRun> runs;
+  for (const auto& [layer_index, offsets] : page_offsets_by_layer) {
+    for (const PageRun& run : plan_missing_runs(layer_index)) {
+      if (offsets.lower_bound(run.range.begin) != offsets.lower_bound(run.range.end))
+        runs.push_back(run);
+    }
+  }
+  const auto fetch_step = [&](std::size_t step, const FetchControl& own) {
+    return step < requests.size() ? fetch_frames(requests[step], own)
+                                  : fetch_run(runs[step - requests.size()], own);
+  };
+  return run_downloads(requests.size() + runs.size(), control, fetch_step);
 }
 
 Status PageFetcher::fetch_frames(std::span<const PackFrame> frames, const FetchControl& control) {

@@ -35,8 +35,10 @@ class PageFetcher {
   // Fills `output` from `offset` and returns true if the page is supplied and at hand.
   [[nodiscard]] Result<bool> read_page(PageId page, std::uint32_t offset, MutableBytes output);
 
-  // Fetches the frames of the start pack that have a page without a receipt.
-  [[nodiscard]] Status fetch_pack(const FetchControl& control);
+  // Fetches the frames of the start pack that have a page without a receipt. A frame of
+  // `rebuilt_layers` that has few such pages is replaced by their spans.
+  [[nodiscard]] Status fetch_pack(const std::set<std::size_t>& rebuilt_layers,
+                                  const FetchControl& control);
   // Fetches the span group of `page`, which is no hole. With `is_repeated`, the pool has not kept
   // the page, so the node's page buffer gets it too.
   [[nodiscard]] Status fetch_group(PageId page, bool is_repeated, const FetchControl& control);
@@ -82,6 +84,7 @@ class PageFetcher {
   // As LayerProvider::protect_pages chooses it.
   Duration use_age_{};
   std::atomic<std::uint64_t> protected_bytes_{0};
+  std::atomic<bool> ignores_ranges_{false};
   // As in LayerSource::try_credentials.
   std::atomic<bool> needs_helper_{false};
 };

@@ -1,0 +1,180 @@
+"""Containers that start from a start index before their layers are verified."""
+
+import gzip
+import json
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+
+from container_fixtures import list_layer_mounts, start_shell
+from containerd_driver import VERSIONS
+from containerd_fixtures import (  # noqa: F401
+    BASE_LAYER, SLEEP, expect_rpc_error, pull_as, restart_node_and_reconnect, start_cluster)
+from image_builder import build_image, build_layer
+from lazy_start_fixtures import (DATA_LAYER, HASH_OTHER, HASH_PACKED, OTHER_OUTPUT, PACKED_OUTPUT,
+                                 IndexedImages, get_index_count)
+from rack_driver import needs_root, wait_until
+
+pytestmark = needs_root
+for_each_version = pytest.mark.parametrize("version", VERSIONS)
+TIMEOUT_S = 120
+
+
+@pytest.fixture(name="images")
+def start_trusting_rack(cluster):
+    images = IndexedImages(cluster)
+    cluster.start_rack(images.settings, nodes=2)
+    return images
+
+
+def get_unverified_bytes(rack):
+    return json.loads(rack.run_command("images", "--json", node=0).stdout)[0]["unverified_bytes"]
+
+
+def list_volume_mounts(image_id):
+    return [{"container_path": "/image", "readonly": True, "image": {"image": image_id}}]
+
+
+def test_run_starts_without_the_layer_and_shows_the_fill(cluster, images):
+    rack, reference = cluster.rack, images.push_image("app")
+    images.hide_layer()
+    for node in (0, 1):
+        output = rack.run_command("run", reference, "--", *HASH_PACKED, node=node).stdout
+        assert output.decode() == PACKED_OUTPUT
+    assert get_unverified_bytes(rack) == 3_000_000
+    assert b" filling " in rack.run_command("images", node=0).stdout
+    metrics = rack.get_metrics()
+    assert metrics["rackpool_image_fills"] == 1
+    assert metrics["rackpool_image_fill_missing_bytes"] == 2_000_000
+    layer_mounts = list_layer_mounts(rack)
+
+    images.restore_layer()
+    wait_until(lambda: get_index_count(rack, "confirmed") == 1, TIMEOUT_S)
+    assert get_unverified_bytes(rack) == rack.get_metrics()["rackpool_image_fills"] == 0
+    assert rack.run_command("run", reference, "--", *HASH_OTHER).stdout.decode() == OTHER_OUTPUT
+    # The second start has found the first one's cache.
+    assert list_layer_mounts(rack) == layer_mounts
+    rack.run_command("remove", reference)
+    wait_until(lambda: rack.get_metrics()["rackpool_mount_trees"] == 0)
+
+
+def test_container_survives_kills_of_its_node_before_and_after_the_verification(cluster, images):
+    rack, reference = cluster.rack, images.push_image("app")
+    images.hide_layer()
+    container = start_shell(rack, reference, f"read line; {' '.join(HASH_OTHER)}")
+    rack.inject_fault("kill", 0)
+    images.restore_layer()
+    rack.inject_fault("restart", 0)
+    wait_until(lambda: get_index_count(rack, "confirmed") == 1, TIMEOUT_S)
+    rack.inject_fault("kill", 0)
+    rack.inject_fault("restart", 0)
+    assert container.communicate(b"\n", TIMEOUT_S)[0].decode() == OTHER_OUTPUT
+
+
+def test_rejection_kills_only_the_containers_of_that_image_on_every_node(cluster, images):
+    rack, reference = cluster.rack, images.push_image("app")
+    images.hide_layer()
+    containers = [start_shell(rack, reference, "read line", node=node) for node in (0, 1)]
+    other = start_shell(rack, reference.replace(":latest", ":base"), "read line; echo alive")
+    images.replace_layer()
+    for container in containers:
+        assert container.wait(TIMEOUT_S) == 128 + signal.SIGKILL
+        container.communicate()
+    assert other.communicate(b"\n", TIMEOUT_S)[0] == b"alive\n"
+    assert "is rejected" in rack.read_log(0)
+    assert get_index_count(rack, "rejected") == 1
+
+    images.restore_layer()
+    assert rack.run_command("run", reference, "--", *HASH_OTHER).stdout.decode() == OTHER_OUTPUT
+    assert get_index_count(rack, "ignored") == 1
+
+
+@for_each_version
+def test_pod_starts_without_the_layer_and_keeps_running(cluster, images, version):
+    rack, reference = cluster.rack, images.push_image("private")
+    containerd = cluster.start_containerd(0, version=version)
+    pod = containerd.run_pod("team-alice")
+    images.hide_layer()
+    image_id = pull_as(containerd, "alice", reference)
+    assert containerd.run_container(pod, image_id, HASH_PACKED) == PACKED_OUTPUT
+    container = containerd.start_container(pod, image_id, SLEEP)
+    assert rack.get_metrics()["rackpool_image_fills"] == 1
+
+    images.restore_layer()
+    wait_until(lambda: get_index_count(rack, "confirmed") == 1, TIMEOUT_S)
+    restart_node_and_reconnect(rack, containerd)
+    assert containerd.execute_script(container, " ".join(HASH_OTHER)) == OTHER_OUTPUT
+    assert containerd.run_container(pod, image_id, HASH_OTHER) == OTHER_OUTPUT
+    message = expect_rpc_error(None, containerd.start_container, containerd.run_pod("team-bob"),
+                               image_id, SLEEP)
+    assert "not authorised" in message
+
+
+def test_rejection_kills_the_pods_container_and_ends_its_authorisation(cluster, images):
+    reference, containerd = images.push_image("private"), cluster.start_containerd(0, version="2")
+    pod = containerd.run_pod("team-alice")
+    images.hide_layer()
+    image_id = pull_as(containerd, "alice", reference)
+    container = containerd.start_container(pod, image_id, SLEEP)
+    created = containerd.create_container(pod, image_id, SLEEP)
+    images.replace_layer()
+    wait_until(lambda: containerd.has_exited(container), TIMEOUT_S)
+    expect_rpc_error(None, containerd.runtime.call_method, "StartContainer", "Id", id=created)
+    expect_rpc_error(None, containerd.start_container, pod, image_id, SLEEP)
+
+
+def test_claim_of_another_tenants_layers_gets_no_copy_of_their_volume(cluster, images):
+    """containerd fills a VOLUME from a snapshot before it tells whose container that is."""
+    reference = images.push_image("bob", Volumes={"/volume": {}})
+    containerd = cluster.start_containerd(0, version="2")
+    pods = {user: containerd.run_pod(f"team-{user}") for user in ("alice", "bob")}
+    alice_id = pull_as(containerd, "alice", cluster.registry.push_image(
+        "private", build_image([BASE_LAYER, DATA_LAYER])))
+    images.hide_layer()
+    bob_id = pull_as(containerd, "bob", reference)
+    container = containerd.create_container(pods["bob"], bob_id, HASH_OTHER)
+    with ThreadPoolExecutor(1) as executor:
+        start = executor.submit(expect_rpc_error, None, containerd.runtime.call_method,
+                                "StartContainer", "Id", id=container)
+        assert containerd.run_container(pods["alice"], alice_id, HASH_OTHER) == OTHER_OUTPUT
+        images.replace_layer()
+        assert "not authorised" in start.result()
+
+
+def test_container_that_was_created_on_a_rejected_claim_does_not_start(cluster, images):
+    """Its user and its volumes have come from Bob's tree, although Alice's layers are verified."""
+    reference, containerd = images.push_image("bob"), cluster.start_containerd(0, version="2")
+    pod = containerd.run_pod("team-alice")
+    images.hide_layer()
+    image_id = pull_as(containerd, "bob", reference)
+    container = containerd.create_container(pod, image_id, SLEEP)
+    # This blob has the same diffID, and the image the same id.
+    own_layer = build_layer(gzip.decompress(DATA_LAYER.blob), "none")
+    own_reference = cluster.registry.push_image("private", build_image([BASE_LAYER, own_layer]))
+    assert pull_as(containerd, "alice", own_reference) == image_id
+    with ThreadPoolExecutor(1) as executor:
+        start = executor.submit(expect_rpc_error, None, containerd.runtime.call_method,
+                                "StartContainer", "Id", id=container)
+        assert containerd.run_container(pod, image_id, HASH_OTHER) == OTHER_OUTPUT
+        images.replace_layer()
+        assert "is rejected" in start.result()
+
+
+def test_image_volume_waits_for_the_verification(cluster, images):
+    reference, containerd = images.push_image("private"), cluster.start_containerd(0, version="2")
+    pod = containerd.run_pod("team-alice")
+    base_id = pull_as(containerd, "alice", reference.replace(":latest", ":base"))
+    images.hide_layer()
+    mounts = list_volume_mounts(pull_as(containerd, "alice", reference))
+    # The start pack has /packed, but no mount is made while the layer is hidden.
+    expect_rpc_error(grpc.StatusCode.DEADLINE_EXCEEDED, containerd.runtime.call_method,
+                     "CreateContainer", "CreateContainerRequest", "Id", 2, pod_sandbox_id=pod.id,
+                     sandbox_config=pod.config,
+                     config={"metadata": {"name": "waiting"}, "image": {"image": base_id},
+                             "command": SLEEP, "mounts": mounts})
+    images.restore_layer()
+    wait_until(lambda: get_index_count(cluster.rack, "confirmed") == 1, TIMEOUT_S)
+    assert containerd.run_container(pod, base_id, ["sha256sum", "/image/volume/other"],
+                                    mounts=mounts)[:64] == OTHER_OUTPUT[:64]
