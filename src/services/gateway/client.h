@@ -37,9 +37,9 @@ struct Client {
   [[nodiscard]] bool is_paused() const {
     return output.get_size() >= std::clamp(input.get_size(), kOutputPauseBytes, kMaxBacklogBytes);
   }
-  [[nodiscard]] std::uint64_t count_buffer_bytes() const {
-    return input.get_capacity() + output.get_capacity() + name.size() + watched_bytes +
-           (queue ? queue->requests.get_capacity() : 0);
+  void update_buffer_charge() {
+    buffer_charge.set_amount(input.get_capacity() + output.get_capacity() + name.size() +
+                             watched_bytes + (queue ? queue->requests.get_capacity() : 0));
   }
   // Removes `count` requests, which take `bytes`, from the input.
   void take_requests(std::size_t count, std::size_t bytes) {

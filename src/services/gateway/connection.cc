@@ -61,7 +61,7 @@ std::size_t Connection::send_replies() {
     is_finished_ |= has_input_ended_;
   }
   is_finished_ |= !size;
-  client_.buffer_charge.set_amount(client_.count_buffer_bytes());
+  client_.update_buffer_charge();
   return size.value_or(0);
 }
 
@@ -93,7 +93,7 @@ void Connection::release_empty_buffers() {
   for (ByteQueue* queue : {&client_.input, &client_.output}) {
     if (queue->get_size() == 0) *queue = {};
   }
-  client_.buffer_charge.set_amount(client_.count_buffer_bytes());
+  client_.update_buffer_charge();
 }
 
 void Connection::abort_with_error(std::string_view error) {

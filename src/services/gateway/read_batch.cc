@@ -46,6 +46,7 @@ std::size_t ReadBatch::prepare_replies(Run& run) {
   // The lookups point into the output, which therefore must not move.
   ByteQueue& output = run.client->output;
   std::ignore = output.reserve(total_bytes);
+  run.client->update_buffer_charge();
   ReplyWriter reply = run.client->make_reply_writer();
   Read* read = &reads_[run.first];
   for (Lookup& lookup : lookups.first(run.count)) {
@@ -100,6 +101,9 @@ std::size_t ReadBatch::execute_reads(Session& session) {
     Run& run = runs_[index];
     if (run.count == 1 && try_answer_single_read(run)) {
       if (first_index == index) ++first_index;
+    } else if (index != 0 && store_.get_tenant().buffer_bytes.is_exceeded()) {
+      // Its requests wait until the event loop has sent replies or closed connections.
+      run.is_answered = true;
     } else {
       pass_bytes += prepare_replies(run);
     }

@@ -27,8 +27,8 @@ class ReadBatch {
     lookups_[count_].output = {};
     reads_[count_++].request_end = request_end;
   }
-  // Answers and consumes a prefix of each client's requests, and sets `reads_singly` if that is
-  // empty. Returns their number. It never replies with an error.
+  // Answers and consumes a prefix of each client's requests, and sets `reads_singly` if the
+  // first needs the general path. Returns their number. It never replies with an error.
   std::size_t execute_reads(Session& session);
 
  private:

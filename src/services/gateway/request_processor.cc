@@ -209,6 +209,7 @@ void RequestProcessor::run_step(Client& client) {
 
 void RequestProcessor::process_requests(std::span<Client* const> clients, TimePoint deadline) {
   session_ = store_.get_session().value_or(nullptr);
+  const TenantShare& share = store_.get_tenant().buffer_bytes;
   pending_clients_.assign(clients.begin(), clients.end());
   for (bool is_first_round = true;; is_first_round = false) {
     std::erase_if(pending_clients_,
@@ -216,8 +217,13 @@ void RequestProcessor::process_requests(std::span<Client* const> clients, TimePo
     if (pending_clients_.empty() ||
         (!is_first_round && std::chrono::steady_clock::now() >= deadline))
       break;
-    for (Client* client : pending_clients_) run_step(*client);
+    for (Client* client : pending_clients_) {
+      run_step(*client);
+      client->update_buffer_charge();
+      if (share.is_exceeded()) break;
+    }
     execute_batches();
+    if (share.is_exceeded()) break;
   }
   if (command_count_ != 0)
     store_.get_directory().get_counters().command_count += std::exchange(command_count_, 0);

@@ -22,8 +22,9 @@ class RequestProcessor {
     return client.has_request && !client.is_closing && !client.is_paused() &&
            client.tenant.get() == &store_.get_tenant();
   }
-  // Runs rounds until no client can continue, or one has ended after `deadline`. The store's tokens
-  // must have been refreshed, and no client may be revoked.
+  // Runs rounds until no client can continue, one has ended after `deadline`, or the tenant's
+  // buffers exceed its share. The store's tokens must have been refreshed, and no client may be
+  // revoked.
   void process_requests(std::span<Client* const> clients, TimePoint deadline);
 
  private:
