@@ -16,6 +16,7 @@ endif()
 
 # The inputs of the fuzz stage of scripts/test.sh, which take about 30 processor-seconds each.
 set(frame_input_count 700000)
+set(index_input_count 100000)
 set(layer_input_count 8500)
 set(pool_input_count 850)
 set(request_input_count 60000)

@@ -4,6 +4,7 @@
 
 #include "image/layer_builder.h"
 #include "image/offline_image.h"
+#include "services/image/start_index/statement.h"
 
 namespace rackpool::image::testing {
 namespace {
@@ -38,8 +39,17 @@ void write_seeds(const std::filesystem::path& directory) {
     OfflineImage image;
     RACKPOOL_ASSERT(image.add_layer(tar) && image.merge_layers());
     write_seed("table", to_text(image.layer_files[0].get_bytes()));
+    // A directory of 75 bytes: one layer, a pack frame with page 0, and a trace of 3 bytes.
+    const std::array<std::uint64_t, 9> directory_words{1, 1, 3, 0, 0, 10, 0, 10, 1};
+    write_seed("index",
+               concatenate('\x4b', '\0', to_text(std::as_bytes(std::span(directory_words))), "abc",
+                           to_text(image.layer_files[0].get_bytes())));
     write_seed("table", to_text(image.tree.layers[0].get_table()->read_table()->get_bytes()));
   }
+  write_seed("index", encode_statement({.repository = {"r.example", "app"}}));
+  write_seed("index", concatenate(R"({"manifests":[{"artifactType":")", kStartIndexArtifactType,
+                                  R"(","digest":")", Digest().to_string(),
+                                  R"(","annotations":{"a":"b"}}]})"));
   for (int index = 1; index <= 32; ++index) {
     write_seed("pool", make_random_bytes(16 * (1 + index % 8), index));
   }
