@@ -11,7 +11,7 @@ import pytest
 from container_fixtures import (  # noqa: F401
     create_registry, evict_pages, push_shell_image, requires_containers, start_shell)
 from image_builder import build_image
-from node_records import list_image_records
+from node_records import edit_database, list_image_records, list_leases
 from rack_driver import wait_until
 from registry_fixtures import Registry
 from test_mount import find_keeper
@@ -210,3 +210,16 @@ def test_kept_mount_is_readable_after_a_failed_background_restore(make_rack, reg
         registry.start_server()
         assert rack.mount_image(f"{registry.host}/app") == root
         assert file.read(8) == b"contents"
+
+
+def test_only_the_run_container_whose_mount_has_lost_its_record_is_killed(rack, registry):
+    containers, tree_ids = [], []
+    for name in ("lost", "kept"):
+        image = push_shell_image(registry, {"file": name.encode()}, name=name)
+        containers.append(start_shell(rack, image, "read line; cat /file"))
+        tree_ids.append(max(lease.holder_id for lease in list_leases(rack, "tree")))
+    rack.inject_fault("kill", 0)
+    assert edit_database(rack, "DELETE FROM leases WHERE holder_id = ?", tree_ids[0]) == 1
+    rack.inject_fault("restart", 0)
+    assert containers[0].wait(60) == 128 + signal.SIGKILL
+    assert containers[1].communicate(b"\n")[0] == b"kept"

@@ -202,10 +202,12 @@ void remove_abandoned_bundles(const fs::path& containers_directory) {
   }
 }
 
-void kill_containers(const fs::path& containers_directory, const std::string& tree_name) {
+void kill_containers(const fs::path& containers_directory,
+                     const std::function<bool(const std::string&)>& is_selected) {
   for (const fs::path& path : list_bundles(containers_directory)) {
     std::error_code error;
-    if (!tree_name.empty() && fs::read_symlink(path / kTreeLinkName, error) != tree_name) continue;
+    const std::string tree_name = fs::read_symlink(path / kTreeLinkName, error);
+    if (is_selected && (error || !is_selected(tree_name))) continue;
     auto command = Bundle(path).get_runc_command({"kill"});
     command.emplace_back("KILL");
     std::ignore = run_process(command);  // It fails for a container that is not running.

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "rackpool/result.h"
 #include "services/container/runtime_spec.h"
@@ -25,9 +26,9 @@ void remove_abandoned_bundles(const std::filesystem::path& containers_directory)
 
 // Sends SIGKILL to every container in `containers_directory`, without waiting. Call it before
 // `remove_mount`, so that no container acts on the errors of an aborted mount.
-// With `tree_name`, it kills only the containers of that tree.
+// With `is_selected`, it kills only the containers of the trees whose names that accepts.
 void kill_containers(const std::filesystem::path& containers_directory,
-                     const std::string& tree_name = {});
+                     const std::function<bool(const std::string& tree_name)>& is_selected = {});
 
 // Kills every container in `containers_directory`, and removes its processes, cgroups and files.
 // Call `remove_mount` first: a process that waits for a FUSE reply cannot be killed.

@@ -5,6 +5,7 @@
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "core/base/rack_directory.h"
+#include "core/base/units.h"
 #include "core/base/waiting.h"
 #include "services/container/container.h"
 #include "services/daemon/record_migration.h"
@@ -88,10 +89,14 @@ Result<ImageServices*> LazyImageServices::open_services() {
     mount::mark_lost_overlays(directory);
     has_lost_overlays = true;
   };
-  const auto mark_unrecorded_overlays = [directory = layout_.get_snapshots_directory(),
-                                         &has_lost_overlays = services->has_lost_overlays](
-                                            const std::set<std::uint64_t>& tree_numbers) {
-    const std::size_t overlay_count = mount::mark_overlays_of_other_trees(directory, tree_numbers);
+  const auto kill_unrecorded_containers = [layout = layout_,
+                                           &has_lost_overlays = services->has_lost_overlays](
+                                              const std::set<std::uint64_t>& tree_numbers) {
+    mount::kill_containers(layout.get_containers_directory(), [&](const std::string& name) {
+      return !tree_numbers.contains(parse_integer<std::uint64_t>(name).value_or(0));
+    });
+    const std::size_t overlay_count =
+        mount::mark_overlays_of_other_trees(layout.get_snapshots_directory(), tree_numbers);
     if (overlay_count == 0) return;
     spdlog::error("the mounts of {} containers or image volumes have no record", overlay_count);
     has_lost_overlays = true;
@@ -102,7 +107,9 @@ Result<ImageServices*> LazyImageServices::open_services() {
     std::ignore = catch_exceptions([&] {
       mount::mark_overlays_of_tree(layout.get_snapshots_directory(), tree_number);
       has_lost_overlays = true;
-      mount::kill_containers(layout.get_containers_directory(), std::to_string(tree_number));
+      mount::kill_containers(layout.get_containers_directory(), [&](const std::string& name) {
+        return name == std::to_string(tree_number);
+      });
     });
   };
   const mount::MountOptions mount_options{
@@ -110,7 +117,7 @@ Result<ImageServices*> LazyImageServices::open_services() {
       .idle_timeout = settings_.mount_idle_timeout,
       .on_lost_mount = kill_containers,
       .on_removed_mount = mark_overlays,
-      .on_loaded_trees = mark_unrecorded_overlays,
+      .on_loaded_trees = kill_unrecorded_containers,
       .on_rejected_tree = kill_tree_containers,
       .dax_layers = services->dax_layers.get(),
       .pool_path = pool_path,
