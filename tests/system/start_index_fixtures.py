@@ -32,7 +32,7 @@ def create_key_pair(directory, algorithm="ed25519"):
 
 
 def optimize_image(rack, reference, keys, script, *flags, **options):
-    """The rack need not be running. Unless `flags` say so, only the script's exit ends the start."""
+    """Needs no running rack. Without `flags`, only the script's exit ends the recording."""
     return rack.run_command("optimize", reference, *(flags or ["--idle-timeout=60s"]), "--", "sh",
                             "-c", script, signing_key=keys.private_file, **options)
 

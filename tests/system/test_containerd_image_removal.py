@@ -148,3 +148,28 @@ def test_removed_image_that_another_tenant_pulls_again_grants_no_new_container(c
     containerd.remove_pods()
     wait_for_deletion(rack, "alice", timeout_s=30)
     assert is_secret_stored(rack, "bob")
+
+
+@pytest.mark.parametrize("version", ["1.6", "2"])
+def test_removal_ends_access_although_another_tenant_pulls_before_the_next_comparison(cluster,
+                                                                                      version):
+    rack = cluster.start_rack(nodes=1)
+    containerd, registry = cluster.start_containerd(0, version=version), cluster.registry
+    cluster.permissions["bob"].append("private")
+    pod, (image, expected) = containerd.run_pod("team-alice"), build_data_image(1, 1000)
+    reference = registry.push_image("private:v1", image)
+    image_id = pull_as(containerd, "alice", reference)
+    containerd.run_ctr("images", "rm", "--sync", reference, image_id,
+                       f"{registry.host}/private@{image.digest}")
+    # CRI forgets each name when it handles the event of its removal.
+    wait_until(lambda: len(
+        containerd.images.call_method("ListImages", "Empty", "IdList").items) == 1)
+    pull_as(containerd, "bob", reference)
+    assert "not authorised" in expect_rpc_error(None, containerd.start_container, pod, image_id,
+                                                SLEEP)
+    assert containerd.run_container(containerd.run_pod("team-bob"), image_id,
+                                    ["sha256sum", "/data"]) == expected
+    containerd.remove_pods()
+    # A removal through the proxy starts a comparison.
+    containerd.remove_image(pull_as(containerd, "bob", registry.push_image("bob", build_image([]))))
+    wait_for_deletion(rack, "alice", timeout_s=30)

@@ -116,7 +116,8 @@ def test_repeated_command_replaces_only_its_own_referrer(tool, registry, keys, t
     second_list = list_tagged_referrers(registry.host, "app", image.digest)
     assert (len(first_list), first_list[0]) == (3, entry)
     assert (len(second_list), second_list[:2]) == (3, first_list[:2])
-    assert get_blob_sizes(first_list[2])["pack"] < FILE_BYTES < get_blob_sizes(second_list[2])["pack"]
+    assert get_blob_sizes(first_list[2])["pack"] < FILE_BYTES
+    assert get_blob_sizes(second_list[2])["pack"] > FILE_BYTES
 
 
 @pytest.mark.parametrize("flags", [["--idle-timeout=200ms", "--max-duration=1h"],

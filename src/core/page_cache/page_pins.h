@@ -55,4 +55,10 @@ class PagePinner {
 [[nodiscard]] Status release_pins(Session& session, std::optional<std::uint64_t> host_token,
                                   std::span<const std::uint64_t> retained_offsets = {});
 
+// A weaker hold, for any pool.
+// For `duration`, the segments of the present pages among `keys` are evicted only for an insert
+// that waits for space which no other segment can supply. Returns how many are present.
+[[nodiscard]] Result<std::size_t> retain_pages(Session& session, std::span<const Key> keys,
+                                               Duration duration);
+
 }  // namespace rackpool::page_cache

@@ -5,6 +5,7 @@
 #include "core/base/errors.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
+#include "core/page_cache/page_pins.h"
 #include "core/page_cache/source_pages.h"
 #include "rackpool/page_cache.h"
 
@@ -94,8 +95,10 @@ Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, D
   return protect_pages(session, keys, duration, std::nullopt);
 }
 
-Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, Duration duration,
-                                  std::optional<Duration> use_age) {
+// Calls `update_segment` once for each segment of the present pages, and returns their number.
+static Result<std::size_t> update_page_segments(
+    Session& session, std::span<const Key> keys,
+    const std::function<void(PageUsage&, SegmentId)>& update_segment) {
   constexpr std::size_t kBatchSize = 64;
   detail::SessionState& state = Access::get_state(session);
   RACKPOOL_TRY(state.check_process());
@@ -115,9 +118,22 @@ Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, D
     }
   }
   for (const SegmentId segment : segments) {
-    member.page_usage.protect_segment(segment, duration, use_age);
+    update_segment(member.page_usage, segment);
   }
   return present_count;
+}
+
+Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, Duration duration,
+                                  std::optional<Duration> use_age) {
+  return update_page_segments(session, keys, [&](PageUsage& usage, SegmentId segment) {
+    usage.protect_segment(segment, duration, use_age);
+  });
+}
+
+Result<std::size_t> retain_pages(Session& session, std::span<const Key> keys, Duration duration) {
+  return update_page_segments(session, keys, [&](PageUsage& usage, SegmentId segment) {
+    usage.retain_segment(segment, duration);
+  });
 }
 
 Status evict_all_pages(Session& session) {

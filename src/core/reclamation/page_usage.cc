@@ -19,6 +19,12 @@ std::uint64_t decode_protection(std::uint64_t word) {
   return to_integer(decode_lease({}, word).value_or(Epoch{0}));
 }
 
+// The protection word of a retained segment has the check of this node's lease instead.
+constexpr NodeId kRetentionCheck{1};
+std::uint64_t decode_retention(std::uint64_t word) {
+  return to_integer(decode_lease(kRetentionCheck, word).value_or(Epoch{0}));
+}
+
 }  // namespace
 
 PageUsage::PageUsage(Port& port, const Layout& layout, Runtime& runtime,
@@ -123,7 +129,8 @@ void PageUsage::protect_segment(SegmentId segment, Duration duration,
   const PoolOffset offset = layout_.get_usage_offset(segment);
   const std::uint64_t epoch = get_epoch();
   const std::uint64_t end_epoch = std::min(epoch + tick_count, kEpochMask);
-  update_word(offset + kWordBytes, [end_epoch](std::uint64_t word) {
+  update_word(offset + kWordBytes, [epoch, end_epoch](std::uint64_t word) {
+    if (decode_retention(word) > epoch) return word;
     return encode_protection(std::max(decode_protection(word), end_epoch));
   });
   if (!use_age) return;
@@ -137,6 +144,17 @@ void PageUsage::protect_segment(SegmentId segment, Duration duration,
     return (word & kFlagMask) | (is_reused ? kReusedBit : 0) |
            std::max(use_epoch, get_use_epoch(word));
   });
+}
+
+void PageUsage::retain_segment(SegmentId segment, Duration duration) {
+  const Epoch end_epoch{
+      std::min(get_epoch() + duration / layout_.parameters.tick_interval, kEpochMask)};
+  update_word(layout_.get_usage_offset(segment) + kWordBytes,
+              [end_epoch](std::uint64_t) { return encode_lease(kRetentionCheck, end_epoch); });
+}
+
+bool PageUsage::is_retained(const SegmentState& state) const {
+  return decode_retention(state.usage.protection) > get_epoch();
 }
 
 void PageUsage::mark_segment(SegmentId segment) {
@@ -158,6 +176,10 @@ const SegmentState* PageUsage::choose_coldest(std::span<const SegmentState*> can
     return std::pair(get_use_epoch(state->usage.last_use) + (is_unused ? 0 : unused_age_epochs),
                      state->id);
   };
+  const auto retained = std::ranges::partition(
+      candidates, [this](const SegmentState* state) { return !is_retained(*state); });
+  if (retained.size() < candidates.size())
+    candidates = candidates.first(candidates.size() - retained.size());
   // At least a quarter of the segments compete by age alone, so that new pages last long enough to
   // be reused.
   const std::span coldest = candidates.first(std::max<std::size_t>(candidates.size() / 4, 1));

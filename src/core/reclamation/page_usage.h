@@ -39,6 +39,9 @@ class PageUsage {
   // With `use_age`, also ranks the segment as used at most that long ago. A `use_age` below
   // kUnusedSegmentAge marks it as reused.
   void protect_segment(SegmentId segment, Duration duration, std::optional<Duration> use_age = {});
+  // Until `duration` has passed, the segment ranks above all that are not retained.
+  void retain_segment(SegmentId segment, Duration duration);
+  [[nodiscard]] bool is_retained(const SegmentState& state) const;
   void mark_segment(SegmentId segment);
 
   // Returns the one of `candidates` to evict first. It reorders them, and there must be some.

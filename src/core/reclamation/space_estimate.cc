@@ -163,7 +163,11 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
     // The segments of another node do not count: it may be paused or quarantined.
     if (!demand.is_for_values && count_closing_page_segments(sample_, requester) > pages.size())
       return {};
-    return {usage.choose_coldest(pages)};
+    const SegmentState* const coldest = usage.choose_coldest(pages);
+    const bool has_no_other_space =
+        demand.is_waiting && available_count == free_count_ &&
+        (demand.is_for_values || count_closing_page_segments(sample_, requester) == 0);
+    if (has_no_other_space || !usage.is_retained(*coldest)) return {coldest};
   }
 
   if (!demand.is_for_values || !has_destination) return {};

@@ -82,6 +82,8 @@ Result<Message> handle_prefetch(ImageServices& services, const Message& request,
   RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
   RACKPOOL_ASSIGN(chain, services.store->open_chain(get_tenant(request), image.chain_id));
   RACKPOOL_TRY(chain.prefetch(connection.get_stop_token()));
+  if (request.value("pins_image", false))
+    RACKPOOL_TRY(services.store->pin_image(get_tenant(request), image));
   image.uncached_page_count = 0;
   if (services.dax_layers) {
     services.dax_layers->verify_layers(chain);
@@ -192,6 +194,9 @@ Result<Message> remove_image(LazyImageServices& lazy_services, const Message& re
   const std::vector<image::ImageVersion> versions = services->store->find_images(tenant, reference);
   if (versions.empty()) return make_error(ErrorCode::not_found);
   for (const image::ImageVersion& version : versions) {
+    if (version.owner == image::Owner::pin)
+      return make_error(ErrorCode::conflict, concatenate(reference.to_string(),
+                                                         " is pinned; run 'rackpool unpin' first"));
     if (version.owner == image::Owner::snapshotter) {
       return make_error(ErrorCode::conflict, concatenate("containerd uses ", reference.to_string(),
                                                          "; remove the image there first"));
@@ -203,6 +208,14 @@ Result<Message> remove_image(LazyImageServices& lazy_services, const Message& re
     RACKPOOL_TRY(services->mounts->release({tenant, version.chain_id}, version.owner));
   }
   RACKPOOL_TRY(services->store->sync_removals());
+  return Message::object();
+}
+
+Result<Message> unpin_image(LazyImageServices& lazy_services, const Message& request, Connection&) {
+  if (!lazy_services.has_images()) return make_error(ErrorCode::not_found);
+  RACKPOOL_ASSIGN(services, lazy_services.open_services());
+  RACKPOOL_ASSIGN(reference, parse_reference(request));
+  RACKPOOL_TRY(services->store->unpin_image(get_tenant(request), reference));
   return Message::object();
 }
 
@@ -221,6 +234,7 @@ void add_image_handlers(HandlerTable& handlers, LazyImageServices& lazy_services
   handlers["list_images"] = bind_services(list_images);
   handlers["list_image_tenants"] = bind_services(list_image_tenants);
   handlers["publish_images"] = bind_services(publish_images);
+  handlers["unpin_image"] = std::bind_front(unpin_image, std::ref(lazy_services));
   handlers["remove_image"] = std::bind_front(remove_image, std::ref(lazy_services));
 }
 

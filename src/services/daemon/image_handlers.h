@@ -5,8 +5,8 @@
 
 namespace rackpool::daemon {
 
-// Adds the operations pull, prefetch, mount, list_images, list_image_tenants, publish_images and
-// remove_image.
+// Adds the operations pull, prefetch, mount, list_images, list_image_tenants, publish_images,
+// unpin_image and remove_image.
 void add_image_handlers(HandlerTable& handlers, LazyImageServices& services);
 
 }  // namespace rackpool::daemon

@@ -185,8 +185,10 @@ class Daemon {
     std::optional<DiskReserve> disk_reserve(
         RackLayout{location_.rack_directory}.get_reserve_file());
     // Containers may be waiting for the replies to their reads, and an earlier boot may have left
-    // pins.
-    if (std::filesystem::exists(layout_.get_mount_directory()) || !settings_.fsdax_device.empty()) {
+    // pins. Pinned images must be reloaded.
+    if (std::filesystem::exists(layout_.get_mount_directory()) ||
+        std::filesystem::exists(layout_.get_images_directory() / image::kResumeMarkerName) ||
+        !settings_.fsdax_device.empty()) {
       const Result<ImageServices*> services = image_services_.open_services();
       // A damaged database fails only the requests for images, each of which opens it again.
       if (has_error(services, ErrorCode::corrupt)) {

@@ -90,6 +90,9 @@ void write_store_counters(const image::StoreCounters& counters, MetricWriter& wr
   writer.add_counter("image_pulls_total", "Image pulls that succeeded.", counters.pull_count);
   writer.add_counter("image_pull_failures_total", "Image pulls that failed.",
                      counters.failed_pull_count);
+  writer.add_counter("image_outage_pulls_total", "Pulls that went on without their registry.",
+                     counters.outage_pull_count);
+  writer.add_gauge("image_pins", "Images that this node has pinned.", counters.pinned_image_count);
   writer.add_counter("image_layer_hits_total", "Layers found in the pool.",
                      counters.layer_hit_count);
   writer.add_counter("image_layer_loads_total", "Layers loaded from a registry.",

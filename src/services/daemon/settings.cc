@@ -176,6 +176,8 @@ void add_node_fields(std::vector<SettingField>& fields, Settings& settings) {
                  {"registry.stall_timeout", &settings.registry.stall_timeout},
                  {"registry.max_attempts", &settings.registry.max_attempt_count},
                  {"registry.parallel_ranges", &settings.registry.max_part_count},
+                 {"registry.outage_grace_period", &settings.registry.outage_grace_period},
+                 {"registry.outage_uses_last_tag", &settings.registry.outage_uses_last_tag},
                  {"registry.retry_delay", &settings.registry.retry_delay},
                  {"registry.certificates_directory", &settings.registry.certificates_directory}});
 }

@@ -34,6 +34,7 @@ void Maintenance::run_pool_step() {
   update_protector();
   // A fenced node does not wait for its rejoin here.
   if (context_.pool.run_once(&Session::check_attached)) {
+    grants_.publish_denials();
     std::ignore = protector_.run_step();
     std::ignore = publisher_.publish_images();
   }
@@ -70,10 +71,9 @@ void Maintenance::update_protector() {
   const std::pair state(change_count, std::move(idle_flags));
   const bool has_closed_chain =
       change_count - protector_state_.first != chains.size() - chain_count;
-  const std::uint64_t index_count = context_.confirmed_index_count;
-  const bool has_confirmed_index =
-      std::exchange(protector_index_count_, index_count) != index_count;
-  if (std::exchange(protector_state_, state) == state && !has_confirmed_index) return;
+  const std::uint64_t event_count = context_.confirmed_index_count + context_.pin_change_count;
+  const bool has_event = std::exchange(protector_event_count_, event_count) != event_count;
+  if (std::exchange(protector_state_, state) == state && !has_event) return;
   protector_.set_chains(chains);
   // Until now, the protector could copy a closed chain's tables to the disk after their deletion.
   // As after a failed pull, no record uses them.

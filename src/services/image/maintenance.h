@@ -9,19 +9,21 @@
 #include "services/image/garbage_collector.h"
 #include "services/image/image_list_publisher.h"
 #include "services/image/protector.h"
+#include "services/image/pull/outage_grants.h"
 
 namespace rackpool::image {
 
 class Maintenance {
  public:
   Maintenance(Context& context, Refetcher& refetcher, FillTable& fills, OpenChainTable& chains,
-              ImageListPublisher& publisher, GarbageCollector& collector)
+              ImageListPublisher& publisher, GarbageCollector& collector, OutageGrants& grants)
       : context_(context),
         refetcher_(refetcher),
         fills_(fills),
         chains_(chains),
         publisher_(publisher),
-        collector_(collector) {}
+        collector_(collector),
+        grants_(grants) {}
   ~Maintenance() { context_.stop_source.request_stop(); }
 
   [[nodiscard]] Status start();
@@ -42,12 +44,13 @@ class Maintenance {
   OpenChainTable& chains_;
   ImageListPublisher& publisher_;
   GarbageCollector& collector_;
+  OutageGrants& grants_;
   Protector protector_{context_};
   // The change count of `chains_`, and whether each was idle, when the protector last received
   // them.
   std::pair<std::uint64_t, std::vector<bool>> protector_state_;
-  // Context::confirmed_index_count at that time.
-  std::uint64_t protector_index_count_ = 0;
+  // The sum of Context::confirmed_index_count and Context::pin_change_count at that time.
+  std::uint64_t protector_event_count_ = 0;
   std::size_t steps_since_update_ = 0;
   // The number of loads and record changes at the last malloc_trim.
   std::uint64_t trimmed_change_count_ = 0;

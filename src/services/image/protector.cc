@@ -5,6 +5,8 @@
 
 #include "core/base/errors.h"
 #include "core/base/hash.h"
+#include "core/base/units.h"
+#include "core/page_cache/page_pins.h"
 
 namespace rackpool::image {
 namespace {
@@ -21,12 +23,50 @@ std::uint64_t hash_parts(std::initializer_list<std::string_view> parts) {
   return std::hash<std::string>()(make_name("use", parts));
 }
 
+RackList open_use_list(Context& context) {
+  return {context.pool, make_name("layer-uses", {}),
+          kProtectedIntervalCount * context.options.protection_interval};
+}
+
+// A migrated record may have only the compressed size.
+std::uint64_t get_layer_bytes(const ImageLayer& layer) {
+  return layer.page_count != 0 ? layer.size_bytes : layer.blob.size;
+}
+
 }  // namespace
 
-Protector::Protector(Context& context)
-    : context_(context),
-      uses_(context.pool, make_name("layer-uses", {}),
-            kProtectedIntervalCount * context.options.protection_interval) {}
+Protector::Protector(Context& context) : context_(context), uses_(open_use_list(context)) {}
+
+Status Protector::check_pin_quota(Context& context, std::span<const RecordPointer> records) {
+  std::map<std::uint64_t, std::uint64_t> sizes_by_blob;
+  for (const RecordPointer& record : records) {
+    for (const ImageLayer& layer : record->layers)
+      sizes_by_blob[hash_parts({layer.blob.digest.to_hex()})] = get_layer_bytes(layer);
+  }
+  const std::uint64_t tenant = hash_parts({records.front()->tenant});
+  RACKPOOL_TRY(open_use_list(context).read_entries([&](NodeId, std::string_view entry) {
+    LayerUse use;
+    std::memcpy(&use, entry.data(), std::min(entry.size(), sizeof use));
+    if (use.tenant == tenant && use.is_pinned != 0) sizes_by_blob[use.blob] = use.size_bytes;
+  }));
+  std::uint64_t pinned_bytes = 0;
+  for (const auto& [blob, size_bytes] : sizes_by_blob) pinned_bytes += size_bytes;
+  const std::uint64_t quota_bytes = context.get_protected_quota_bytes();
+  if (quota_bytes == 0 || pinned_bytes <= quota_bytes) return {};
+  return make_error(ErrorCode::full,
+                    concatenate("the tenant's pinned images would have ", format_size(pinned_bytes),
+                                ", which exceeds its quota of ", format_size(quota_bytes)));
+}
+
+Result<std::size_t> Protector::retain_pages(Context& context, std::span<const Key> keys) {
+  std::size_t present_count = 0;
+  RACKPOOL_TRY(context.pool.run_once([&](Session& session) {
+    return page_cache::retain_pages(session, keys,
+                                    kProtectedIntervalCount * context.options.protection_interval)
+        .map([&](std::size_t count) { present_count = count; });
+  }));
+  return present_count;
+}
 
 Status Protector::run_step() {
   if (is_assignment_due_) {
@@ -41,7 +81,7 @@ Status Protector::run_step() {
   std::ignore = uses_.publish_entries();
   if (++step_count_ % kStepsPerInterval == 0 || is_assignment_due_) RACKPOOL_TRY(assign_layers());
   // Tenants with the same layer share its pages.
-  std::set<std::array<std::uint64_t, 3>> protected_layers;
+  std::set<std::array<std::uint64_t, 4>> protected_layers;
   std::uint64_t protected_bytes = 0;
   const std::size_t metadata_period = layers_.size() / kMaxLayersPerStep + 1;
   for (auto& [id, opened] : layers_) {
@@ -60,7 +100,9 @@ Status Protector::run_step() {
     is_assignment_due_ |= std::exchange(opened.use.lacks_table, !opened.table) != !opened.table;
     if (!opened.table) continue;
     protected_bytes += opened.protected_bytes;
-    if (protected_layers.insert({opened.use.blob, opened.protected_bytes, opened.use.is_idle})
+    if (protected_layers
+            .insert(
+                {opened.use.blob, opened.protected_bytes, opened.use.is_idle, opened.use.is_pinned})
             .second) {
       RACKPOOL_TRY(protect_pages(opened, is_new ? 1 : kStepsPerInterval));
     }
@@ -79,6 +121,8 @@ void Protector::set_chains(std::span<const std::shared_ptr<detail::ChainState>> 
           context_.catalog.find_record(record->tenant, chain->get_claimed_chain_id());
       if (verified) record = verified;
     }
+    const bool is_pinned = context_.catalog.get_leases().has_lease(
+        record->tenant, chain->get_claimed_chain_id(), Owner::pin);
     const std::uint64_t seed =
         hash_parts({record->tenant, record->reference.repository.to_string()});
     for (const ImageLayer& layer : std::span(record->layers).first(chain->get_layers().size())) {
@@ -88,14 +132,14 @@ void Protector::set_chains(std::span<const std::shared_ptr<detail::ChainState>> 
       layers_.insert(previous_layers.extract(id));
       OpenedLayer& opened = layers_[id];
       if (!opened.record) {
-        // A migrated record may have only the compressed size.
-        const std::uint64_t size_bytes = layer.page_count != 0 ? layer.size_bytes : layer.blob.size;
         opened = {record,
                   &layer,
-                  {hash_parts({record->tenant}), blob, id, size_bytes},
+                  {hash_parts({record->tenant}), blob, id, get_layer_bytes(layer)},
                   chain->get_tree().layers[layer.index].get_identity()};
       }
       opened.use.is_idle = chain->is_idle() && (!is_repeated || opened.use.is_idle != 0);
+      opened.is_new |= is_pinned && opened.use.is_pinned == 0;
+      opened.use.is_pinned = is_pinned || (is_repeated && opened.use.is_pinned != 0);
     }
   }
   is_assignment_due_ = true;
@@ -114,10 +158,11 @@ Status Protector::assign_layers() {
     if (tenants.contains(use.tenant)) uses.emplace_back(use, node_id);
   };
   if (!layers_.empty()) RACKPOOL_TRY(uses_.read_entries(add_use));
-  // The quota goes to running layers first. The hash spreads the layers over their nodes.
+  // The quota goes to pinned layers first, and then to running ones. The hash spreads the layers
+  // over their nodes.
   std::ranges::sort(uses, {}, [](const auto& entry) {
     const auto& [use, node_id] = entry;
-    return std::tuple(use.tenant, use.lacks_table, use.is_idle, use.blob,
+    return std::tuple(use.tenant, use.lacks_table, use.is_pinned == 0, use.is_idle, use.blob,
                       mix_bits(use.blob + static_cast<std::uint32_t>(node_id)), use.id);
   });
   std::map<std::uint64_t, std::uint64_t> used_bytes_by_tenant;
@@ -154,7 +199,9 @@ Status Protector::protect_pages(const OpenedLayer& opened, std::size_t stride) {
   }
   std::vector<Key> keys(digests.size());
   std::ranges::transform(digests, keys.begin(), make_content_key);
-  return protect_keys(keys, opened.use).map([](std::size_t) {});
+  RACKPOOL_ASSIGN(present_count, protect_keys(keys, opened.use));
+  if (opened.use.is_pinned != 0 && present_count < keys.size()) ++context_.lost_pin_count;
+  return {};
 }
 
 // Without its tables and its proof, a node that is new to the layer would download it again.
@@ -182,6 +229,7 @@ Status Protector::restore_metadata(const OpenedLayer& opened) {
 }
 
 Result<std::size_t> Protector::protect_keys(std::span<const Key> keys, const LayerUse& use) {
+  if (use.is_pinned != 0) return retain_pages(context_, keys);
   const Duration interval = context_.options.protection_interval;
   std::optional<Duration> use_age;
   if (use.is_idle == 0) use_age = kRunningUseAgeSteps * interval / kStepsPerInterval;

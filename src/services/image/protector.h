@@ -19,7 +19,7 @@ namespace rackpool::image {
 // Each step renews the protection of this fraction of the pages.
 inline constexpr std::uint32_t kStepsPerInterval = 10;
 
-// Only `get_protected_bytes` is thread-safe.
+// Only `get_protected_bytes` and the static methods are thread-safe.
 class Protector {
  public:
   explicit Protector(Context& context);
@@ -30,6 +30,14 @@ class Protector {
   [[nodiscard]] Status run_step();
   [[nodiscard]] std::uint64_t get_protected_bytes() const { return protected_bytes_; }
 
+  // Fails with `full` if `records`, which are one tenant's, exceed its quota together with the
+  // layers that other nodes have published as its pins.
+  [[nodiscard]] static Status check_pin_quota(Context& context,
+                                              std::span<const RecordPointer> records);
+  // Ranks the pages with those of pinned images, for a few intervals. Returns how many are present.
+  [[nodiscard]] static Result<std::size_t> retain_pages(Context& context,
+                                                        std::span<const Key> keys);
+
  private:
   // An entry of the rack's list. It holds hashes, so it names no tenant or image.
   struct LayerUse {
@@ -38,7 +46,8 @@ class Protector {
     // Of the tenant, the repository, the blob and the chain.
     std::uint64_t id = 0;
     std::uint64_t size_bytes = 0;
-    std::uint32_t is_idle = 0;
+    std::uint16_t is_idle = 0;
+    std::uint16_t is_pinned = 0;
     // A node without the layer's table can do nothing for it.
     std::uint32_t lacks_table = 0;
   };

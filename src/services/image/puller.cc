@@ -7,7 +7,6 @@
 #include "core/base/checked_optional.h"
 #include "core/base/units.h"
 #include "services/image/fill/provisional_layer.h"
-#include "services/image/storage/document_cache.h"
 
 namespace rackpool::image {
 namespace {
@@ -49,7 +48,7 @@ struct Puller::PullReport {
     return fmt::format("loaded {} of {} layers, downloaded {}{}",
                        std::ranges::count(layers, LayerState::loaded, &LayerProgress::state),
                        layers.size(), format_size(fetched_bytes),
- is_lazy ? ", and left the rest to a fill" : "");
+                       is_lazy ? ", and left the rest to a fill" : "");
   }
 
   std::vector<std::pair<std::string_view, TimePoint>> phases;
@@ -81,9 +80,10 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
   const std::uint64_t credentials_sequence = context_.catalog.allocate_sequence();
   const auto start_ticket = request.is_for_start ? start_queue_.admit_start(stop_token) : nullptr;
   RACKPOOL_TRY(start_ticket);
-  auto resolved = resolve_image(request, stop_token);
+  auto resolution = resolve_image(request, stop_token);
   RACKPOOL_TRY(check_not_stopped(stop_token));
-  RACKPOOL_TRY(resolved);
+  RACKPOOL_TRY(resolution);
+  registry::ResolvedImage* const resolved = &resolution->image;
 
   report.begin_phase("layers");
   ImageRecord record{.tenant = request.tenant,
@@ -97,6 +97,16 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
                      .config_digest = resolved->config_digest};
   if (request.retains_credentials)
     record.retained_credentials = PullCredentials{request.keychain, request.auth_file};
+  if (resolution->is_from_grant) {
+    ++context_.outage_pull_count;
+    // The registry has not accepted this pull's credentials, so they replace none that it has.
+    for (const RecordPointer& latest : context_.catalog.find_repository_records(record, 1)) {
+      record.keychain = latest->keychain;
+      record.auth_file = latest->auth_file;
+      if (latest->retained_credentials && record.retained_credentials)
+        record.retained_credentials = latest->retained_credentials;
+    }
+  }
   for (const registry::Layer& layer : resolved->layers) {
     record.layers.push_back({.blob = layer.blob, .diff_id = layer.diff_id});
   }
@@ -106,6 +116,8 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
   auto loaded = load_image(request, record, may_be_provisional, stop_token, report);
   if (loaded && !*loaded)
     loaded = load_image(request, record, /*may_be_provisional=*/false, stop_token, report);
+  if (has_error(loaded, ErrorCode::access_denied))
+    grants_.record_denial(request.tenant, request.reference.repository);
   RACKPOOL_TRY(loaded);
 
   Image image = get_checked(std::move(*loaded));
@@ -115,6 +127,7 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
   image.config_digest = resolved->config_digest;
   image.is_checkpoint = resolved->is_checkpoint;
   image.chain_id = get_chain_id(record.layers);
+  if (resolution->is_from_grant) image.outage_documents = std::move(resolved->documents);
   image.runtime_config = std::move(resolved->runtime_config);
   return image;
 }
@@ -184,19 +197,13 @@ Result<std::optional<Image>> Puller::load_image(const PullRequest& request, Imag
 
 // An answer is shared only if its request was sent after this pull began, so that a pull never
 // misses a push or a revocation that preceded it.
-Result<registry::ResolvedImage> Puller::resolve_image(const PullRequest& request,
-                                                      const std::stop_token& stop_token) {
+Result<OutageGrants::Resolution> Puller::resolve_image(const PullRequest& request,
+                                                       const std::stop_token& stop_token) {
   const std::string key = make_name(
       "resolve", {request.tenant, request.reference.to_string(), request.keychain.serialize(),
                   std::to_string(resolve_count_++ % kMaxConcurrentResolveCount)});
-  return resolve_calls_.run_call(key, {stop_token, Clock::now()}, [&] {
-    const registry::Repository& repository = request.reference.repository;
-    const auto cache = make_document_cache(context_.pool, repository,
-                                           context_.client.describe_endpoints(repository.registry),
-                                           request.tenant);
-    return context_.client.resolve_image(request.reference, request.keychain, stop_token, &cache,
-                                         request.tenant);
-  });
+  return resolve_calls_.run_call(key, {stop_token, Clock::now()},
+                                 [&] { return grants_.resolve_image(request, stop_token); });
 }
 
 Result<ProvidedLayers> Puller::provide_layers(const PullRequest& request, const ImageRecord& record,

@@ -3,6 +3,7 @@
 
 #include "services/image/fill/fill_table.h"
 #include "services/image/pull/layer_provider.h"
+#include "services/image/pull/outage_grants.h"
 #include "services/image/pull/shared_calls.h"
 #include "services/image/pull/start_queue.h"
 #include "services/image/pull/tree_provider.h"
@@ -12,7 +13,8 @@ namespace rackpool::image {
 // Thread-safe.
 class Puller {
  public:
-  Puller(Context& context, FillTable& fills) : context_(context), fills_(fills) {}
+  Puller(Context& context, FillTable& fills, OutageGrants& grants)
+      : context_(context), fills_(fills), grants_(grants) {}
 
   // As Store::pull. Logs one line, with the duration of each phase.
   [[nodiscard]] Result<Image> pull_image(const PullRequest& request);
@@ -34,8 +36,8 @@ class Puller {
                                                         ImageRecord record, bool may_be_provisional,
                                                         const std::stop_token& stop_token,
                                                         PullReport& report);
-  [[nodiscard]] Result<registry::ResolvedImage> resolve_image(const PullRequest& request,
-                                                              const std::stop_token& stop_token);
+  [[nodiscard]] Result<OutageGrants::Resolution> resolve_image(const PullRequest& request,
+                                                               const std::stop_token& stop_token);
   [[nodiscard]] Result<ProvidedLayers> provide_layers(const PullRequest& request,
                                                       const ImageRecord& record,
                                                       const std::stop_token& stop_token,
@@ -43,10 +45,11 @@ class Puller {
 
   Context& context_;
   FillTable& fills_;
+  OutageGrants& grants_;
   StartQueue start_queue_{*context_.options.clock,
                           [this] { return is_link_congested(context_.pool); }};
   std::atomic<std::uint64_t> resolve_count_{0};
-  SharedCalls<registry::ResolvedImage> resolve_calls_;
+  SharedCalls<OutageGrants::Resolution> resolve_calls_;
   SharedCalls<ProvidedLayers> layer_calls_;
   SharedCalls<std::shared_ptr<const FileTree>> tree_calls_;
 

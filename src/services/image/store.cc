@@ -9,6 +9,7 @@
 #include "core/base/waiting.h"
 #include "services/image/fill/provisional_layer.h"
 #include "services/image/maintenance.h"
+#include "services/image/pin_keeper.h"
 #include "services/image/pull/registry_probe.h"
 #include "services/image/puller.h"
 
@@ -23,13 +24,16 @@ struct detail::StoreState {
   std::atomic<std::uint64_t> failed_pull_count{0};
   DurationHistogram pull_durations;
   FillTable fills{context};
-  Puller puller{context, fills};
+  OutageGrants grants{context};
+  Puller puller{context, fills, grants};
   RegistryProbe registry_probe{context};
   Refetcher refetcher{context};
   OpenChainTable chains;
   ImageListPublisher publisher{context, chains};
   GarbageCollector collector{context};
-  Maintenance maintenance{context, refetcher, fills, chains, publisher, collector};
+  Maintenance maintenance{context, refetcher, fills, chains, publisher, collector, grants};
+  // Last, because it holds chains.
+  PinKeeper pins{context, grants};
 };
 
 namespace {
@@ -95,7 +99,9 @@ Result<std::unique_ptr<Store>> Store::open(Node& node, registry::Client& client,
     }
     RACKPOOL_TRY(status);
     RACKPOOL_TRY(state->maintenance.start());
-    return std::unique_ptr<Store>(new Store(std::move(state)));
+    std::unique_ptr<Store> store(new Store(std::move(state)));
+    RACKPOOL_TRY(store->state_->pins.start(*store));
+    return store;
   });
 }
 
@@ -177,7 +183,7 @@ std::vector<ImageVersion> Store::find_images(std::string_view tenant,
   const Catalog& catalog = state_->context.catalog;
   std::vector<ImageVersion> versions;
   if (catalog.has_unreadable_records()) {
-    for (const Owner owner : {Owner::tag, Owner::mount_command, Owner::snapshotter}) {
+    for (const Owner owner : {Owner::tag, Owner::mount_command, Owner::snapshotter, Owner::pin}) {
       for (const ImageLease& lease : get_leases().list_leases(owner)) {
         if (lease.key.tenant == tenant && lease.key.reference == reference.to_string())
           versions.push_back({reference, lease.key.manifest_digest, lease.key.chain_id, owner});
@@ -235,6 +241,18 @@ Status Store::remove_image(std::string_view tenant, const registry::Reference& r
                         [&](const LeaseKey& key) { return key.reference == name; });
 }
 
+Status Store::pin_image(std::string_view tenant, const Image& image) {
+  return state_->pins.pin_image(tenant, image);
+}
+
+Status Store::unpin_image(std::string_view tenant, const registry::Reference& reference) {
+  const std::string name = reference.to_string();
+  RACKPOOL_TRY(release_images(*state_, tenant, {Owner::pin}, name,
+                              [&](const LeaseKey& key) { return key.reference == name; }));
+  ++state_->context.pin_change_count;
+  return sync_removals();
+}
+
 Status Store::release_snapshotter_image(std::string_view tenant, const Digest& manifest_digest) {
   return release_images(
       *state_, tenant, {Owner::snapshotter}, manifest_digest.to_string(),
@@ -262,6 +280,7 @@ StoreCounters Store::get_counters() const {
   const FillTable::Totals fills = state_->fills.sum_fills();
   return {.pull_count = state_->pull_count,
           .failed_pull_count = state_->failed_pull_count,
+          .outage_pull_count = context.outage_pull_count,
           .layer_hit_count = context.layer_hit_count,
           .layer_load_count = context.layer_load_count,
           .refetch_count = context.refetch_count,
@@ -269,6 +288,7 @@ StoreCounters Store::get_counters() const {
           .damaged_table_count = context.tables.get_damaged_table_count(),
           .pull_durations = state_->pull_durations.get_counts(),
           .protected_bytes = state_->maintenance.get_protected_bytes(),
+          .pinned_image_count = get_leases().list_leases(Owner::pin).size(),
           .refetch_table_bytes = state_->refetcher.get_table_bytes(),
           .fills = {.confirmed_index_count = context.confirmed_index_count,
                     .rejected_index_count = context.rejected_index_count,

@@ -141,6 +141,12 @@ class Store {
   // the pool until they are evicted.
   [[nodiscard]] Status remove_image(std::string_view tenant, const registry::Reference& reference);
 
+  // Keeps `image`, the result of the tenant's pull without `is_for_start`, in the pool until
+  // `unpin_image`: its pages are evicted last, and are reloaded after any loss. It replaces the pin
+  // of another version of the tag. Fails with `full` beyond the tenant's quota.
+  [[nodiscard]] Status pin_image(std::string_view tenant, const Image& image);
+  [[nodiscard]] Status unpin_image(std::string_view tenant, const registry::Reference& reference);
+
   // As remove_image, for Owner::snapshotter only.
   [[nodiscard]] Status release_snapshotter_image(std::string_view tenant,
                                                  const Digest& manifest_digest);

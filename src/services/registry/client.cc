@@ -44,11 +44,26 @@ bool is_inconclusive(const Failure& failure) {
          (failure.error.code == ErrorCode::io_error && failure.is_setup_error);
 }
 
-// A manifest or a configuration, and the digest that it was verified against.
-struct Document {
-  std::string text;
-  ContentDigest digest;
-};
+void record_answer(const Endpoint& endpoint, const Failure& failure, RegistryAnswers& answers) {
+  const bool is_missing = failure.error.code == ErrorCode::not_found;
+  const bool is_registry = !endpoint.is_mirror && !endpoint.descriptor_url;
+  answers.has_outage |= failure.is_server_down;
+  answers.has_other_failure |= !failure.is_server_down && (is_registry || !is_missing);
+  answers.has_retryable_failure |= failure.scope == Scope::attempt || failure.is_port_80_retryable;
+  answers.is_denied |= is_registry && failure.error.code == ErrorCode::access_denied;
+  answers.is_missing |= is_registry && is_missing;
+}
+
+// Adds `document` to `image.documents`, or empties those for good.
+void keep_document(ResolvedImage& image, const Document& document, bool is_root) {
+  std::size_t size = document.text.size();
+  for (const Document& other : image.documents) size += other.text.size();
+  if (size > kMaxKeptDocumentBytes) {
+    image.documents.clear();
+  } else if (is_root || !image.documents.empty()) {
+    image.documents.push_back(document);
+  }
+}
 
 std::optional<Descriptor> get_root_descriptor(const Reference& reference) {
   return reference.digest ? std::optional(Descriptor{*reference.digest}) : std::nullopt;
@@ -60,6 +75,10 @@ const BlobSink kDiscardingSink = [](Bytes) { return Status{}; };
 
 struct Client::State {
   explicit State(ClientOptions client_options) : options(std::move(client_options)) {}
+
+  unsigned get_max_attempt_count(const RepositoryRequest& request) const {
+    return request.answers && request.answers->has_fallback ? 1 : options.max_attempt_count;
+  }
 
   bool is_stall(Duration idle_duration) const {
     return idle_duration >= std::min(options.connect_timeout, options.stall_timeout) / 4;
@@ -128,6 +147,7 @@ struct Client::State {
           attempt_methods(endpoint, request, attempt_count % 2 == 1, max_attempt_count > 1);
       if (!result && request.download.simplify_request(result.error().status))
         result = endpoint_client.attempt_request(endpoint, request);
+      if (!result && request.answers) record_answer(endpoint, result.error(), *request.answers);
       const bool has_progressed = request.download.get_delivered_bytes() > delivered_bytes;
       const bool is_stalled =
           !result &&
@@ -200,7 +220,7 @@ struct Client::State {
       const bool is_primary = !endpoint.is_mirror || is_last;
       const bool has_retries = is_primary && std::ranges::none_of(failures, is_deferred);
       auto result = fetch_with_retries(endpoint, request,
-                                       has_retries ? options.max_attempt_count : 1, !is_last);
+                                       has_retries ? get_max_attempt_count(request) : 1, !is_last);
       if (result) return {};
       if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
       const Error& error = result.error().error;
@@ -229,7 +249,7 @@ struct Client::State {
     for (std::size_t index = 0; index < failures.size(); ++index) {
       auto [endpoint, failure] = failures[index];
       const unsigned max_attempt_count =
-          request.retries_mirrors || !endpoint->is_mirror ? options.max_attempt_count : 1;
+          request.retries_mirrors || !endpoint->is_mirror ? get_max_attempt_count(request) : 1;
       const unsigned attempt_count =
           std::max(max_attempt_count, 1U) - (failure.is_deferred ? 0 : 1);
       if ((failure.scope == Scope::attempt || failure.is_port_80_retryable) && attempt_count > 0) {
@@ -270,11 +290,14 @@ struct Client::State {
     std::span<const std::string> urls;
     if (descriptor) {
       const ContentDigest& digest = descriptor->digest;
-      std::string text = descriptor->data    ? *descriptor->data
-                         : cache && !is_root ? cache->find_document(digest, is_root)
-                                             : "";
+      std::string text = descriptor->data ? *descriptor->data
+                         : cache && (!is_root || cache->is_offline)
+                             ? cache->find_document(digest, is_root)
+                             : "";
       if (compute_content_digest(to_bytes(text), digest) == digest)
         return Document{std::move(text), digest};
+      if (cache && cache->is_offline)
+        return make_error(ErrorCode::not_found, "no document has the digest " + digest.to_string());
       limits.expected_digest = digest;
       urls = descriptor->urls;
     }
@@ -290,9 +313,11 @@ struct Client::State {
       return size <= ParseLimiter::kMaxSmallDocumentBytes || permit.acquire(stop_token);
     };
     DocumentDownload download(std::move(limits));
-    Status status = fetch_from_endpoints({reference.repository, keychain, resource, download,
-                                          stop_token, urls, /*needs_new_token=*/is_root},
-                                         "image " + reference.to_string());
+    RepositoryRequest request{
+        reference.repository,       keychain, resource, download, stop_token, urls,
+        /*needs_new_token=*/is_root};
+    if (cache) request.answers = cache->answers;
+    Status status = fetch_from_endpoints(request, "image " + reference.to_string());
     metadata_bytes += download.get_received_bytes();
     RACKPOOL_TRY(status);
     Document document{download.take_text(), download.get_digest()};
@@ -367,6 +392,7 @@ struct Client::State {
                                               permit, cache, /*is_root=*/depth == 0));
       auto manifest = parse_manifest_with_permit(document.text, permit.get_tenant(), stop_token);
       if (!manifest) return reject_image(image, manifest.error());
+      keep_document(image, document, /*is_root=*/depth == 0);
       if (depth == 0) {
         image.resolved_digest = document.digest;
         image.is_checkpoint = manifest->is_checkpoint;
@@ -450,6 +476,7 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
   auto config = state_->parse_limiter.run_parser(tenant, document.text.size(), stop_token,
                                                  [&] { return parse_image_config(document.text); });
   if (!config) return State::reject_image(image, config.error());
+  keep_document(image, document, /*is_root=*/false);
   // Some tools give layers a wrong media type. Docker accepts that, although containerd does not.
   if (config->diff_ids.size() == manifest.listed_blobs.size())
     manifest.layers = manifest.listed_blobs;
@@ -465,6 +492,20 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
   }
   image.runtime_config = std::move(config->runtime_config);
   return image;
+}
+
+Result<ResolvedImage> Client::resolve_documents(const Reference& reference,
+                                                std::span<const std::string> texts,
+                                                const std::string& tenant) {
+  RACKPOOL_ASSERT(reference.digest);
+  const auto find_document = [&](const ContentDigest& digest, bool /*is_root*/) {
+    const auto text = std::ranges::find(texts, digest, [&](const std::string& other) {
+      return compute_content_digest(to_bytes(other), digest);
+    });
+    return text == texts.end() ? std::string() : *text;
+  };
+  const DocumentCache cache{.find_document = find_document, .is_offline = true};
+  return resolve_image(reference, {}, {}, &cache, tenant);
 }
 
 Result<std::vector<Referrer>> Client::list_referrers(const Repository& repository,
@@ -580,6 +621,8 @@ bool Client::has_used_redirect_credentials(const std::string& registry,
                                            const Keychain& keychain) const {
   return state_->has_used_redirect_credentials(registry, keychain);
 }
+
+const ClientOptions& Client::get_options() const { return state_->options; }
 
 ClientCounters Client::get_counters() const {
   return {.blob_bytes = state_->blob_bytes,

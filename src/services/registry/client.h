@@ -32,6 +32,22 @@ struct ByteRange {
   std::uint64_t length = 0;
 };
 
+// What the failed attempts of a `resolve_image` say about the registry.
+struct RegistryAnswers {
+  // Whether every endpoint was unreachable or answered 5xx, apart from mirrors that lack the image.
+  [[nodiscard]] bool is_outage() const { return has_outage && !has_other_failure; }
+
+  // Set by a caller that can do without an answer. Each endpoint then gets one attempt.
+  bool has_fallback = false;
+  bool has_outage = false;
+  // Such as status 429, a refusal or a wrong certificate.
+  bool has_other_failure = false;
+  bool has_retryable_failure = false;
+  // The answers of the registry itself, which a mirror's outage hides in the call's result.
+  bool is_denied = false;
+  bool is_missing = false;
+};
+
 // Keeps the manifests and configurations that one repository has served. A document with `is_root`
 // is one that a reference names. It is used after a mere HEAD request, which may prove a weaker
 // permission than GET, so the cache must return it only to the tenant that has stored it.
@@ -39,6 +55,10 @@ struct DocumentCache {
   // The client verifies the result, so any other text means that the document is absent.
   std::function<std::string(const ContentDigest&, bool is_root)> find_document;
   std::function<void(const ContentDigest&, bool is_root, std::string_view text)> store_document;
+  // Optional.
+  RegistryAnswers* answers = nullptr;
+  // Whether the client sends no request for a document, not even for the root.
+  bool is_offline = false;
 };
 
 // The servers that answer for one registry: its mirrors and the registry itself.
@@ -81,6 +101,12 @@ class Client {
                                                     const std::stop_token& stop_token = {},
                                                     const DocumentCache* cache = nullptr,
                                                     const std::string& tenant = {});
+
+  // As resolve_image for a reference with a digest, from the texts of ResolvedImage::documents
+  // alone. It proves no access.
+  [[nodiscard]] Result<ResolvedImage> resolve_documents(const Reference& reference,
+                                                        std::span<const std::string> texts,
+                                                        const std::string& tenant);
 
   // Returns the referrers of `subject` that have `artifact_type`: the first page of the referrers
   // API and the list under the fallback tag, which it requests concurrently. Each endpoint gets one
@@ -133,6 +159,7 @@ class Client {
   [[nodiscard]] bool has_used_redirect_credentials(const std::string& registry,
                                                    const Keychain& keychain) const;
 
+  [[nodiscard]] const ClientOptions& get_options() const;
   [[nodiscard]] ClientCounters get_counters() const;
 
  private:

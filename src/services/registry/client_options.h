@@ -46,6 +46,12 @@ struct ClientOptions {
   // `max_part_count`, each with a connection of its own. Zero: one request for each blob.
   unsigned max_part_count = 16;
   std::uint64_t part_bytes = 8 << 20;
+  // How long after its last success a tenant may pull a pooled digest while the registry has an
+  // outage.
+  Duration outage_grace_period = std::chrono::hours(1);
+  // Whether that also holds for a tag. It gains starts during an outage, and is off because the tag
+  // may have moved. Turn it on where tags never move (journal/decisions/registry-outages.md).
+  bool outage_uses_last_tag = false;
   // Measures all timeouts and delays except `connect_timeout`, which libcurl measures.
   Clock* clock = &get_system_clock();
 };

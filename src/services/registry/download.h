@@ -33,6 +33,8 @@ struct Failure {
   bool is_port_80_retryable = false;
   // The server accepted the connection, and sent no response in time.
   bool is_header_timeout = false;
+  // The server could not be reached, lost the connection, stalled or answered 5xx.
+  bool is_server_down = false;
 };
 
 template <typename T>

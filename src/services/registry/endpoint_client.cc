@@ -95,6 +95,7 @@ Failure classify_outcome(const HttpOutcome& outcome, const std::string& origin) 
   Failure failure = has_response ? classify_status(outcome.response, origin)
                                  : classify_transport_failure(outcome, origin);
   if (has_response) failure.status = outcome.response.status;
+  failure.is_server_down = has_response ? failure.status >= 500 : failure.scope == Scope::attempt;
   failure.max_idle_duration = outcome.max_idle_duration;
   return failure;
 }
@@ -114,6 +115,7 @@ Failure merge_port_failures(Failure outage, Failure tls_failure, bool is_registr
     outage.error.code = tls_failure.error.code;
     outage.status = tls_failure.status;
   }
+  outage.is_server_down &= tls_failure.is_server_down;
   outage.error.message += "; " + tls_failure.error.message;
   outage.retry_after = std::max(outage.retry_after, tls_failure.retry_after);
   outage.scope = tls_failure.scope == Scope::call ? Scope::call : Scope::attempt;

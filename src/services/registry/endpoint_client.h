@@ -44,6 +44,7 @@ struct RepositoryRequest {
   EndpointSelection* selection = nullptr;
   // As in HttpRequest.
   unsigned header_timeout_factor = 1;
+  RegistryAnswers* answers = nullptr;
 };
 
 // Thread-safe.

@@ -14,6 +14,8 @@ namespace rackpool::registry {
 
 inline constexpr std::size_t kMaxManifestBytes = std::size_t{4} << 20;
 inline constexpr std::size_t kMaxConfigBytes = std::size_t{8} << 20;
+// Of ResolvedImage::documents together.
+inline constexpr std::size_t kMaxKeptDocumentBytes = std::size_t{512} << 10;
 inline constexpr std::size_t kMaxIndexDepth = 4;
 // Further `urls` of a descriptor are ignored.
 inline constexpr std::size_t kMaxUrlCount = 16;
@@ -58,6 +60,12 @@ struct RuntimeConfig {
   std::string user;
 };
 
+// A manifest or a configuration, and the digest that it was verified against.
+struct Document {
+  std::string text;
+  ContentDigest digest;
+};
+
 // A manifest and its configuration, both verified against their digests.
 struct ResolvedImage {
   Reference reference;
@@ -71,6 +79,8 @@ struct ResolvedImage {
   RuntimeConfig runtime_config;
   // That of the document `resolved_digest`.
   bool is_checkpoint = false;
+  // Any indexes, the manifest and the configuration, in that order. Empty if they are too large.
+  std::vector<Document> documents;
 };
 
 struct Manifest {

@@ -144,7 +144,8 @@ RpcResult<Authorizer::Trees> Authorizer::find_authorized_trees(const Request& re
   }
   const auto is_other_image = [&](const image::RecordPointer& record) {
     return record->tenant != tenant.name || (image_id && record->config_digest != image_id) ||
-           (tenant.name != request.get_mounted_tenant() && puller_.is_image_removed(*record));
+           (tenant.name != request.get_mounted_tenant() &&
+            is_image_removed(request.caller, *record).value_or(true));
   };
   for (std::optional<ImagePuller::RunningPull> wait;;) {
     auto records = store_.find_unverified_images(chain_id, image::Owner::snapshotter);
@@ -226,12 +227,23 @@ RpcResult<void> Authorizer::wait_for_verification(const Caller& caller,
       "the image has started from its index and is not verified yet; retry later");
 }
 
+RpcResult<bool> Authorizer::is_image_removed(const Caller& caller,
+                                             const image::ImageRecord& record) {
+  RACKPOOL_ASSIGN(creation_time,
+                  containerd_.get_creation_time(
+                      *caller.context, record.config_digest.value_or(record.manifest_digest)));
+  return puller_.is_image_removed(record, creation_time);
+}
+
 RpcResult<bool> Authorizer::has_authorization(
     const Caller& caller, const Tenant& tenant, const registry::Digest& chain_id,
     const std::optional<registry::ContentDigest>& image_id, const std::string& mounted_tenant) {
   for (const auto& record : store_.find_leased_images(chain_id, image::Owner::snapshotter)) {
     if (record->tenant != tenant.name || !record->find_chain(chain_id)) continue;
-    if (tenant.name != mounted_tenant && puller_.is_image_removed(*record)) continue;
+    if (tenant.name != mounted_tenant) {
+      RACKPOOL_ASSIGN(is_removed, is_image_removed(caller, *record));
+      if (is_removed) continue;
+    }
     if (!image_id) return true;
     if (image::get_chain_id(record->layers) != chain_id) continue;
     if (record->config_digest == image_id) return true;

@@ -73,6 +73,8 @@ class Authorizer {
   // Sleeps before the next look at a verification. Fails if the caller must stop waiting.
   RpcResult<void> wait_for_verification(const Caller& caller,
                                         std::optional<ImagePuller::RunningPull>& wait);
+  // Whether containerd has removed the image since the pull of `record`.
+  RpcResult<bool> is_image_removed(const Caller& caller, const image::ImageRecord& record);
   // Whether `tenant` has an authorisation with the chain `chain_id`. With `image_id`, that must be
   // its top chain, and `image_id` its configuration.
   RpcResult<bool> has_authorization(const Caller& caller, const Tenant& tenant,

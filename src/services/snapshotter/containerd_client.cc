@@ -29,11 +29,6 @@ constexpr std::chrono::seconds kLockProbeTimeout{2};
 // Of the blobs that `find_manifest` looks up for one index.
 constexpr std::size_t kMaxLookupCount = 1024;
 
-constexpr const char* kSnapshotterName = "rackpool";
-// A pull sets these labels for the garbage collection, on a manifest and on an index.
-constexpr const char* kConfigLabel = "containerd.io/gc.ref.content.config";
-constexpr const char* kChildLabelPrefix = "containerd.io/gc.ref.content.m.";
-
 std::shared_ptr<grpc::Channel> create_channel(const std::filesystem::path& socket_path) {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
@@ -73,6 +68,11 @@ Result<Container> parse_container(const containers::ContainerMessage::Container&
   container.image = get_nested_string(parse_json(metadata->second), "Metadata", "ImageRef");
   RACKPOOL_TRY(registry::ContentDigest::parse(container.image));
   return container;
+}
+
+WallTime parse_creation_time(const content::Blob& blob) {
+  return WallTime(std::chrono::seconds(blob.created_at().seconds()) +
+                  std::chrono::nanoseconds(blob.created_at().nanos()));
 }
 
 }  // namespace
@@ -162,6 +162,18 @@ RpcResult<std::optional<StoredManifest>> ContainerdClient::find_manifest(
   return std::nullopt;
 }
 
+RpcResult<WallTime> ContainerdClient::get_creation_time(
+    const Context& context, const registry::ContentDigest& digest) const {
+  content::InfoRequest request;
+  request.set_digest(digest.to_string());
+  content::InfoResponse response;
+  const grpc::Status status = content::Content::NewStub(channel_)->Info(
+      create_call_context(context).get(), request, &response);
+  if (status.error_code() == grpc::NOT_FOUND) return WallTime::min();
+  if (!status.ok()) return make_call_error("blob " + request.digest(), status);
+  return parse_creation_time(response.blob());
+}
+
 RpcResult<CriImage> ContainerdClient::find_image(const Context& context,
                                                  const std::string& image) const {
   runtime::v1::ImageStatusRequest request;
@@ -195,7 +207,7 @@ RpcResult<CriImage> ContainerdClient::find_image(const Context& context,
   return result;
 }
 
-RpcResult<std::set<registry::ContentDigest>> ContainerdClient::list_image_digests(
+RpcResult<std::map<registry::ContentDigest, WallTime>> ContainerdClient::list_image_digests(
     const std::stop_token& stop_token) const {
   namespaces::ListResponse list;
   grpc::Status status =
@@ -205,7 +217,7 @@ RpcResult<std::set<registry::ContentDigest>> ContainerdClient::list_image_digest
   if (!status.ok()) return make_call_error("the namespaces", status);
   content::ListRequest request;
   request.add_filters(concatenate("labels.\"", kConfigLabel, '"'));
-  std::set<registry::ContentDigest> digests;
+  std::map<registry::ContentDigest, WallTime> digests;
   const auto stub = content::Content::NewStub(channel_);
   for (const auto& entry : list.namespaces()) {
     status = run_background_call(stop_token, entry.name(), [&](grpc::ClientContext& context) {
@@ -213,7 +225,10 @@ RpcResult<std::set<registry::ContentDigest>> ContainerdClient::list_image_digest
       for (content::ListResponse batch; reader->Read(&batch);) {
         for (const content::Blob& blob : batch.blobs()) {
           for (const std::string& text : {blob.digest(), get_label(blob.labels(), kConfigLabel)}) {
-            if (const auto digest = registry::ContentDigest::parse(text)) digests.insert(*digest);
+            const auto digest = registry::ContentDigest::parse(text);
+            if (!digest) continue;
+            WallTime& time = digests.try_emplace(*digest, WallTime::max()).first->second;
+            time = std::min(time, parse_creation_time(blob));
           }
         }
       }

@@ -8,17 +8,23 @@
 #include <atomic>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
-#include <set>
 #include <stop_token>
 
 #include "services/registry/reference.h"
 #include "services/snapshotter/grpc_status.h"
+#include "services/support/clock.h"
 
 namespace rackpool::snapshotter {
 
 // The gRPC metadata that selects one of containerd's namespaces.
 inline constexpr const char* kNamespaceHeader = "containerd-namespace";
+
+inline constexpr const char* kSnapshotterName = "rackpool";
+// A pull sets these labels for the garbage collection, on a manifest and on an index.
+inline constexpr const char* kConfigLabel = "containerd.io/gc.ref.content.config";
+inline constexpr const char* kChildLabelPrefix = "containerd.io/gc.ref.content.m.";
 
 // Runs `call` with a context that has a timeout, and that `stop_token` cancels.
 grpc::Status run_background_call(const std::stop_token& stop_token,
@@ -63,6 +69,8 @@ class ContainerdClient {
   [[nodiscard]] const std::shared_ptr<grpc::Channel>& get_channel() const { return channel_; }
   // Between two connection attempts gRPC fails calls at once, even if containerd is back by then.
   void wait_for_connection() const;
+  [[nodiscard]] std::unique_ptr<grpc::ClientContext> create_call_context(
+      const Context& context) const;
 
   // Returns nullopt if containerd has no container `id`.
   [[nodiscard]] RpcResult<std::optional<Container>> find_container(const Context& context,
@@ -76,19 +84,22 @@ class ContainerdClient {
   [[nodiscard]] RpcResult<std::optional<StoredManifest>> find_manifest(
       const Context& context, const registry::ContentDigest& target,
       const std::optional<registry::ContentDigest>& image_id = std::nullopt) const;
+  // Returns when containerd has stored the blob, or WallTime::min() if it lacks it.
+  [[nodiscard]] RpcResult<WallTime> get_creation_time(const Context& context,
+                                                      const registry::ContentDigest& digest) const;
   // `image` is an id or a name. The result has no names if CRI does not know it.
   [[nodiscard]] RpcResult<CriImage> find_image(const Context& context,
                                                const std::string& image) const;
   // Returns the digests of the manifests of all namespaces, and those of their configurations.
-  // They include the images that containerd is still pulling.
-  [[nodiscard]] RpcResult<std::set<registry::ContentDigest>> list_image_digests(
+  // They include the images that containerd is still pulling. Each has the earliest time at which
+  // containerd has stored one of those manifests.
+  [[nodiscard]] RpcResult<std::map<registry::ContentDigest, WallTime>> list_image_digests(
       const std::stop_token& stop_token) const;
   // Whether containerd's garbage collection has waited for 2 s for the end of a Prepare call. Every
   // container's start then waits too.
   [[nodiscard]] bool is_snapshot_lock_blocked() const;
 
  private:
-  std::unique_ptr<grpc::ClientContext> create_call_context(const Context& context) const;
   // Its code is UNAVAILABLE, since containerd would take that of `status` to describe a snapshot.
   tl::unexpected<grpc::Status> make_call_error(std::string_view subject,
                                                const grpc::Status& status) const;

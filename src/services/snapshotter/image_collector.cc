@@ -69,8 +69,11 @@ void ImageCollector::release_unused_images(const std::stop_token& stop_token) {
     spdlog::debug("cannot list containerd's images: {}", digests.error().error_message());
   const ChainUsage usage = snapshots_.get_chain_usage();
   const auto is_in_use = [&](const image::ImageRecord& record) {
-    if (puller_.is_image_removed(record)) return false;
-    if (digests) return digests->contains(record.config_digest.value_or(record.manifest_digest));
+    if (digests) {
+      const auto entry = digests->find(record.config_digest.value_or(record.manifest_digest));
+      return entry != digests->end() && !puller_.is_image_removed(record, entry->second);
+    }
+    if (puller_.is_image_removed(record, WallTime::min())) return false;
     // Without an answer, only an image that has no snapshot is certainly absent.
     return record.layers.empty() ||
            usage.layer_chain_ids.contains(record.list_claimed_layers()[0].chain_id);

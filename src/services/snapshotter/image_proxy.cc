@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "core/base/errors.h"
+#include "services/snapshotter/image_importer.h"
 
 namespace rackpool::snapshotter {
 namespace {
@@ -152,7 +153,15 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   std::future<void> preparation;
   if (!pod_namespace.empty())
     preparation = std::async([this, pull] { puller_.prepare_start(*pull); });
-  RACKPOOL_ASSIGN(response, forward_pull(context, request));
+  cri::PullImageResponse response;
+  if (pull->image->outage_documents.empty()) {
+    RACKPOOL_ASSIGN(forwarded_response, forward_pull(context, request));
+    response = std::move(forwarded_response);
+  } else {
+    RACKPOOL_TRY(
+        import_image(context, containerd_, tagger_, *pull->image, request.image().image()));
+    response.set_image_ref(pull->image->config_digest.to_string());
+  }
 
   RACKPOOL_ASSIGN(image_id, refuse_on_error(registry::ContentDigest::parse(response.image_ref())));
   RACKPOOL_ASSIGN(selected_pull, verify_selected_manifest(context, pull, credentials, image_id));

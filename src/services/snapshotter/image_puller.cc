@@ -86,7 +86,14 @@ std::shared_ptr<const Pull> ImagePuller::pull_image(const Tenant& tenant,
       [&] { return pull_into_store(*pull, credentials, running_pull.get_stop_token()); });
   const std::lock_guard lock(mutex_);
   FinishedPull& finished = finished_pulls_.emplace_front(FinishedPull{pull});
-  if (pull->image) finished.image.emplace(tenant.name, pull->image->manifest_digest);
+  if (!pull->image) return pull;
+  auto& history = histories_[finished.image.emplace(tenant.name, pull->image->manifest_digest)];
+  if (!history) history = std::make_shared<PullHistory>();
+  ++history->existing_count;
+  pull->end_guard.reset(history.get(), [history](const void*) {
+    history->end_time = std::chrono::system_clock::now();
+    --history->existing_count;
+  });
   return pull;
 }
 
@@ -218,9 +225,15 @@ void ImagePuller::mark_image_removed(const image::ImageRecord& record) {
       {.key = record.make_lease_key(image::Owner::snapshotter), .holder_data = kRemovedMark});
 }
 
-bool ImagePuller::is_image_removed(const image::ImageRecord& record) const {
+bool ImagePuller::is_image_removed(const image::ImageRecord& record, WallTime creation_time) {
   const auto leases = backend_.store->get_leases().find_leases(record.make_lease_key());
-  return std::ranges::count(leases, kRemovedMark, &image::ImageLease::holder_data) != 0;
+  if (std::ranges::count(leases, kRemovedMark, &image::ImageLease::holder_data) != 0) return true;
+  // After the clock has been set back, the order is unknown.
+  if (creation_time > std::chrono::system_clock::now()) return false;
+  const std::lock_guard lock(mutex_);
+  const auto entry = histories_.find({record.tenant, record.manifest_digest});
+  if (entry == histories_.end()) return creation_time > start_time_;
+  return entry->second->existing_count == 0 && creation_time > entry->second->end_time.load();
 }
 
 bool ImagePuller::release_image(const TenantImage& image) {
@@ -228,7 +241,10 @@ bool ImagePuller::release_image(const TenantImage& image) {
   const std::lock_guard lock(mutex_);
   if (has_recent_pull(image)) return false;
   const Status status = backend_.store->release_snapshotter_image(tenant, manifest_digest);
-  if (status || has_error(status, ErrorCode::not_found)) return true;
+  if (status || has_error(status, ErrorCode::not_found)) {
+    histories_.erase(image);
+    return true;
+  }
   spdlog::warn("cannot release {}: {}", manifest_digest.to_string(), status.error().describe());
   return false;
 }

@@ -37,6 +37,8 @@ struct Pull {
   Result<image::Image> image;
   // Fails if the image is verified but the pool cannot hold it.
   Status capacity_status;
+  // Its deleter records the end of a successful pull.
+  std::shared_ptr<const void> end_guard;
 
   // Whether the pull succeeded and its image has the chain `chain_id`. After a start index, that is
   // only the image's claim.
@@ -106,13 +108,21 @@ class ImagePuller {
   // Under the same condition, records that containerd has removed the image. Until the tenant pulls
   // it again, the record then serves only existing snapshots, whoever else brings the image back.
   void mark_image_removed(const image::ImageRecord& record);
-  [[nodiscard]] bool is_image_removed(const image::ImageRecord& record) const;
+  // Whether the record has that mark, or containerd has stored its copy of the image at
+  // `creation_time`, after the end of the tenant's last pull. It has then removed the tenant's
+  // copy, and another client has brought the image back before a collection could notice.
+  [[nodiscard]] bool is_image_removed(const image::ImageRecord& record, WallTime creation_time);
 
  private:
   struct FinishedPull {
     std::weak_ptr<const Pull> pull;
     // Unless the pull failed.
     std::optional<TenantImage> image;
+  };
+  // A Pull changes it in its destructor, where it may not take `mutex_`.
+  struct PullHistory {
+    std::atomic<std::size_t> existing_count{0};
+    std::atomic<WallTime> end_time;
   };
   struct RetainedPull {
     std::shared_ptr<const Pull> pull;
@@ -132,11 +142,15 @@ class ImagePuller {
   const Backend backend_;
   const ContainerdClient& containerd_;
   const Options& options_;
+  // The pulls of earlier processes have ended by this time.
+  const WallTime start_time_ = std::chrono::system_clock::now();
   // Guards the members below.
   std::mutex mutex_;
   // Newest first. Only `begin_collection` erases entries.
   std::list<FinishedPull> finished_pulls_;
   std::list<RetainedPull> retained_pulls_;
+  // An entry ends with its authorisation.
+  std::map<TenantImage, std::shared_ptr<PullHistory>> histories_;
   // By tenant.
   std::multimap<std::string, RunningPull*> running_pulls_;
   std::condition_variable_any pull_started_;

@@ -72,6 +72,22 @@ ContainerdName::ContainerdName(std::string reference_text, const registry::Refer
   repository = registry + "/" + path;
 }
 
+RpcResult<void> ImageTagger::add_image(const Context& context, const std::string& digest_name,
+                                       const std::string& image_id,
+                                       const images::Descriptor& target) {
+  std::shared_lock removal_lock(removal_mutex_, std::defer_lock);
+  RACKPOOL_TRY(lock_unless_cancelled(removal_lock, context));
+  Record record;
+  (*record.mutable_labels())["io.cri-containerd.image"] = "managed";
+  *record.mutable_target() = target;
+  for (const std::string& name : {image_id, digest_name}) {
+    // An existing record may have further labels, such as that of the sandbox image.
+    if (!get_record(context, name)) RACKPOOL_TRY(write_record(context, name, record));
+  }
+  return wait_for_image(context, digest_name,
+                        [&](const Image& image) { return image.id() == image_id; });
+}
+
 RpcResult<void> ImageTagger::publish_name(const Context& context, const ContainerdName& name,
                                           const registry::ContentDigest& digest,
                                           const std::string& image_id) {

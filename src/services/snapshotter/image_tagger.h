@@ -57,6 +57,10 @@ class ImageTagger {
       : records_(containerd::services::images::v1::Images::NewStub(channel)),
         cri_(cri::ImageService::NewStub(channel)) {}
 
+  // Creates the two records of a pull by digest, for a `target` that containerd has stored.
+  [[nodiscard]] RpcResult<void> add_image(
+      const grpc::ServerContext& context, const std::string& digest_name,
+      const std::string& image_id, const containerd::services::images::v1::Descriptor& target);
   // Makes `name` resolve to the image `image_id`, which containerd has pulled by `digest`.
   [[nodiscard]] RpcResult<void> publish_name(const grpc::ServerContext& context,
                                              const ContainerdName& name,

@@ -56,10 +56,8 @@ std::string get_label(const Labels& labels, const char* name) {
 }
 
 std::optional<registry::Reference> parse_image_labels(const Labels& labels) {
-  const auto reference =
-      registry::Reference::parse(get_label(labels, "containerd.io/snapshot/cri.image-ref"));
-  const auto manifest_digest = registry::ContentDigest::parse(
-      get_label(labels, "containerd.io/snapshot/cri.manifest-digest"));
+  const auto reference = registry::Reference::parse(get_label(labels, kImageLabel));
+  const auto manifest_digest = registry::ContentDigest::parse(get_label(labels, kManifestLabel));
   if (!reference || !manifest_digest) return std::nullopt;
   return registry::Reference{reference->repository, reference->tag, *manifest_digest};
 }

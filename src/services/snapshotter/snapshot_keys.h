@@ -18,6 +18,9 @@ using Labels = google::protobuf::Map<std::string, std::string>;
 inline constexpr const char* kCriNamespace = "k8s.io";
 // The chain id that containerd requests a snapshot for.
 inline constexpr const char* kTargetLabel = "containerd.io/snapshot.ref";
+// The image of that snapshot.
+inline constexpr const char* kImageLabel = "containerd.io/snapshot/cri.image-ref";
+inline constexpr const char* kManifestLabel = "containerd.io/snapshot/cri.manifest-digest";
 inline constexpr const char* kUserMapLabel = "containerd.io/snapshot/uidmapping";
 inline constexpr const char* kGroupMapLabel = "containerd.io/snapshot/gidmapping";
 

@@ -1,4 +1,4 @@
-// rackpool images and remove.
+// rackpool images, remove and unpin.
 
 #include <fmt/format.h>
 
@@ -96,6 +96,20 @@ class ImagesCommand : public Command {
   bool prints_json_ = false;
 };
 
+// Fails with `not_found`, and a message that starts with `subject`, if every node does.
+Status change_image(const GlobalOptions& options, const char* operation, const std::string& image,
+                    const char* subject) {
+  RACKPOOL_ASSIGN(reference, registry::Reference::parse(image));
+  const Message request{{"operation", operation}, {"tenant", options.tenant}, {"image", image}};
+  RACKPOOL_ASSIGN(replies, call_image_nodes(options, request));
+  std::erase_if(replies, [](auto& reply) { return has_error(reply.result, ErrorCode::not_found); });
+  for (NodeReply& reply : replies) RACKPOOL_TRY(reply.result);
+  if (!replies.empty()) return {};
+  return make_error(ErrorCode::not_found,
+                    concatenate(subject, reference.to_string(), " not found for tenant '",
+                                escape_text(options.tenant), "'"));
+}
+
 class RemoveCommand : public Command {
  public:
   void add_options(CLI::App& parser) override {
@@ -106,25 +120,34 @@ class RemoveCommand : public Command {
   }
 
   Result<int> run_command(const GlobalOptions& options) override {
-    RACKPOOL_ASSIGN(reference, registry::Reference::parse(image_));
-    const Message request{
-        {"operation", "remove_image"}, {"tenant", options.tenant}, {"image", image_}};
-    RACKPOOL_ASSIGN(replies, call_image_nodes(options, request));
-    std::erase_if(replies,
-                  [](auto& reply) { return has_error(reply.result, ErrorCode::not_found); });
-    for (NodeReply& reply : replies) RACKPOOL_TRY(reply.result);
-    if (!replies.empty()) return 0;
-    return make_error(ErrorCode::not_found,
-                      concatenate("image ", reference.to_string(), " not found for tenant '",
-                                  escape_text(options.tenant), "'"));
+    return change_image(options, "remove_image", image_, "image ").map([] { return 0; });
   }
 
  private:
   std::string image_;
 };
 
+class UnpinCommand : public Command {
+ public:
+  void add_options(CLI::App& parser) override {
+    parser.add_option("IMAGE", images_, "As given to 'rackpool prefetch --pin'")->required();
+    parser.footer("Without --node, ends the pins of every node on this machine.");
+  }
+
+  Result<int> run_command(const GlobalOptions& options) override {
+    for (const std::string& image : images_)
+      RACKPOOL_TRY(change_image(options, "unpin_image", image, "pin of "));
+    return 0;
+  }
+
+ private:
+  std::vector<std::string> images_;
+};
+
 const CommandRegistration<ImagesCommand> images_registration(
     "images", CommandGroup::images, "List images, with their resident and shared bytes");
+const CommandRegistration<UnpinCommand> unpin_registration(
+    "unpin", CommandGroup::images, "Let the pool evict images that were pinned");
 const CommandRegistration<RemoveCommand> remove_registration("remove", CommandGroup::images,
                                                              "Unmount an image and forget it");
 

@@ -61,8 +61,11 @@ std::string get_persistent_path(const std::string& path) {
 
 }  // namespace
 
-void ImageRequest::add_options(CLI::App& parser) {
-  parser.add_option("IMAGE", image_, "[REGISTRY/]PATH[:TAG][@DIGEST]")->required();
+void ImageRequest::add_options(CLI::App& parser, std::vector<std::string>* images) {
+  const std::string syntax = "[REGISTRY/]PATH[:TAG][@DIGEST]";
+  (images ? parser.add_option("IMAGE", *images, syntax)
+          : parser.add_option("IMAGE", image_, syntax))
+      ->required();
   parser.add_option("--auth-file", auth_file_, "Registry credentials, as in Docker's config.json")
       ->type_name("FILE");
   parser.add_flag("-q,--quiet", is_quiet_, "Show no progress");
@@ -88,6 +91,7 @@ Result<PulledImage> ImageRequest::send_request(const GlobalOptions& options,
                                 {"image", image_},
                                 {"keychain", keychain.serialize()},
                                 {"auth_file", get_persistent_path(auth_file_)},
+                                {"pins_image", action == ImageAction::pin},
                                 {"is_for_container", action == ImageAction::mount_for_container}};
   const bool is_terminal = ::isatty(STDERR_FILENO) != 0;
   ProgressDisplay display(is_terminal);

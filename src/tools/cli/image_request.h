@@ -25,6 +25,8 @@ enum class ImageAction {
   pull,
   // Also fetches the pages that were evicted.
   prefetch,
+  // Also keeps the image in the pool until `rackpool unpin`.
+  pin,
   // Mounts the image until `rackpool remove`.
   mount,
   // Mounts the image until its last container has been gone for a while.
@@ -34,7 +36,9 @@ enum class ImageAction {
 // The arguments IMAGE, --auth-file and --quiet.
 class ImageRequest {
  public:
-  void add_options(CLI::App& parser);
+  // With `images`, IMAGE may be repeated, and `set_image` selects the one for the next request.
+  void add_options(CLI::App& parser, std::vector<std::string>* images = nullptr);
+  void set_image(std::string image) { image_ = std::move(image); }
 
   [[nodiscard]] Result<registry::Reference> parse_reference() const {
     return registry::Reference::parse(image_);

@@ -42,6 +42,11 @@ struct Context {
   std::atomic<std::uint64_t> layer_hit_count{0};
   std::atomic<std::uint64_t> layer_load_count{0};
   std::atomic<std::uint64_t> refetch_count{0};
+  std::atomic<std::uint64_t> outage_pull_count{0};
+  // They increase when a pin is added or removed, and when a page of a pinned image is found
+  // absent.
+  std::atomic<std::uint64_t> pin_change_count{0};
+  std::atomic<std::uint64_t> lost_pin_count{0};
   std::atomic<std::uint64_t> uncached_page_count{0};
   // As in FillCounters.
   std::atomic<std::uint64_t> confirmed_index_count{0};

@@ -9,8 +9,8 @@ namespace rackpool::image {
 namespace {
 
 // The values of the column `holder`, in the order of Owner. Later holders are not stored.
-constexpr std::array<std::string_view, 5> kStoredHolderNames{"tag", "mount_command", "snapshotter",
-                                                             "tree", "snapshot"};
+constexpr std::array<std::string_view, 6> kStoredHolderNames{"tag", "mount_command", "snapshotter",
+                                                             "pin", "tree",          "snapshot"};
 
 bool is_stored(const LeaseKey& key) {
   return static_cast<std::size_t>(key.holder) < kStoredHolderNames.size();

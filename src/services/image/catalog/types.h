@@ -20,6 +20,10 @@
 
 namespace rackpool::image {
 
+// A file in StoreOptions::directory. It exists once the store has had work that must go on after a
+// restart, although no request arrives: a pin, or a denial to publish.
+inline constexpr const char* kResumeMarkerName = "resume";
+
 struct StoreOptions {
   // Holds the tables of pulled images and each tenant's latest credentials for them. The store
   // creates it, accessible to its owner only.
@@ -67,8 +71,8 @@ struct LayerProgress {
   LayerState state = LayerState::waiting;
 };
 
-// Who holds an ImageLease. The first three lease one image, and a pull names one of them. The
-// others lease a chain.
+// Who holds an ImageLease. The first four lease one image, and a pull names one of the first three.
+// The others lease a chain.
 enum class Owner {
   // `rackpool pull` and `run`: until Store::remove_image, or until the tag names another version.
   tag,
@@ -76,6 +80,9 @@ enum class Owner {
   mount_command,
   // containerd: until Store::release_snapshotter_image.
   snapshotter,
+  // `rackpool prefetch --pin`: until Store::unpin_image, or until another version of the tag is
+  // pinned.
+  pin,
   // A tree of the mount server: until it is unmounted.
   tree,
   // containerd's snapshots above the chain: until the last is removed.
@@ -155,6 +162,8 @@ struct Image {
   std::uint64_t page_count = 0;
   // Pages that this pull loaded but that did not fit in the pool.
   std::uint64_t uncached_page_count = 0;
+  // As ResolvedImage::documents if the pull has gone without the registry, and otherwise empty.
+  std::vector<registry::Document> outage_documents;
   // Keeps the image's tables mapped, and the image in the store even if its tag moves.
   std::shared_ptr<const void> hold;
   // As Chain::get_tree.
@@ -218,6 +227,8 @@ struct FillCounters {
 struct StoreCounters {
   std::uint64_t pull_count = 0;
   std::uint64_t failed_pull_count = 0;
+  // References that were resolved without the registry.
+  std::uint64_t outage_pull_count = 0;
   std::uint64_t layer_hit_count = 0;
   std::uint64_t layer_load_count = 0;
   std::uint64_t refetch_count = 0;
@@ -229,6 +240,7 @@ struct StoreCounters {
   DurationCounts pull_durations;
   // The current values.
   std::uint64_t protected_bytes = 0;
+  std::uint64_t pinned_image_count = 0;
   // Of the layer tables that refetches keep in memory.
   std::uint64_t refetch_table_bytes = 0;
   FillCounters fills;

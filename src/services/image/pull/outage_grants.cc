@@ -1,0 +1,275 @@
+#include "services/image/pull/outage_grants.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+#include <fstream>
+#include <random>
+#include <set>
+
+#include "services/image/storage/document_cache.h"
+
+namespace rackpool::image {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A grant is written again once it is older than this fraction of the grace period, so that most
+// starts write nothing.
+constexpr int kRefreshCountPerPeriod = 360;
+// A grant that another host has dated further ahead is invalid.
+constexpr Duration kMaxClockSkew = std::chrono::minutes(1);
+
+// The contents of a grant page.
+struct Grant {
+  std::uint64_t generation = 0;
+  // When the successful request was sent.
+  WallTime time;
+  // ResolvedImage::resolved_digest as text, padded with zeros. It names the page of the documents.
+  std::array<char, 136> root_digest{};
+
+  [[nodiscard]] std::string_view get_root_digest() const {
+    return {root_digest.data(), ::strnlen(root_digest.data(), root_digest.size())};
+  }
+};
+
+std::string get_tag_or_digest(const registry::Reference& reference) {
+  return reference.digest ? reference.digest->to_string() : reference.tag;
+}
+
+template <typename T>
+MutableBytes get_object_bytes(T& object) {
+  return std::as_writable_bytes(std::span(&object, 1));
+}
+
+}  // namespace
+
+// The pages of one tenant and repository. No method waits for a rejoin, and a page that cannot be
+// read counts as absent.
+class OutageGrants::RepositoryPages {
+ public:
+  RepositoryPages(PoolAccess& pool, const std::string& tenant,
+                  const registry::Repository& repository)
+      : pool_(pool), generation_name_(make_name("generation", {tenant, repository.to_string()})) {}
+
+  [[nodiscard]] const std::string& get_generation_name() const { return generation_name_; }
+  [[nodiscard]] std::string make_grant_name(std::string_view tag_or_digest) const {
+    return make_name("outage-grant", {generation_name_, tag_or_digest});
+  }
+  [[nodiscard]] std::string make_documents_name(std::string_view root_digest) const {
+    return make_name("documents", {generation_name_, root_digest});
+  }
+
+  struct State {
+    // Zero if the page is absent.
+    std::uint64_t generation = 0;
+    // Of any generation.
+    std::optional<Grant> grant;
+
+    [[nodiscard]] bool has_current_grant() const {
+      return generation != 0 && grant && grant->generation == generation;
+    }
+  };
+  [[nodiscard]] State read_state(std::string_view tag_or_digest) const {
+    std::uint64_t generation = 0;
+    Grant grant;
+    const std::string grant_name = make_grant_name(tag_or_digest);
+    std::array lookups{Lookup{make_shared_key(generation_name_), get_object_bytes(generation)},
+                       Lookup{make_shared_key(grant_name), get_object_bytes(grant)}};
+    if (!look_up_pages(lookups)) return {};
+    return {is_page_hit(lookups[0]) ? generation : 0,
+            is_page_hit(lookups[1]) ? std::optional(grant) : std::nullopt};
+  }
+
+  // Returns the number of the generation page, which another node may have created first.
+  [[nodiscard]] std::uint64_t create_generation() const {
+    std::random_device random;
+    std::uint64_t generation = std::uint64_t{random()} << 32 | random() | 1;
+    return insert_page(generation_name_, get_object_bytes(generation)) ? generation
+                                                                       : read_state("").generation;
+  }
+
+  void write_grants(const registry::ResolvedImage& image, Grant grant, Duration refresh_interval,
+                    const State& state) const {
+    const std::string root_digest = image.resolved_digest.to_string();
+    root_digest.copy(grant.root_digest.data(), grant.root_digest.size());
+    const auto is_recent = [&](const std::optional<Grant>& stored) {
+      if (!stored || stored->generation != grant.generation ||
+          stored->time > grant.time + kMaxClockSkew)
+        return false;
+      return stored->time >
+             grant.time -
+                 (stored->root_digest == grant.root_digest ? refresh_interval : Duration{});
+    };
+    if (is_recent(state.grant)) return;
+    std::string documents;
+    for (const registry::Document& document : image.documents)
+      documents.append(document.text).push_back('\0');
+    if (!documents.empty()) insert_page(make_documents_name(root_digest), to_bytes(documents));
+    for (const std::string& name : std::set{get_tag_or_digest(image.reference), root_digest,
+                                            image.manifest_digest.to_string()}) {
+      const std::optional<Grant> stored = read_state(name).grant;
+      if (is_recent(stored)) continue;
+      const std::string grant_name = make_grant_name(name);
+      if (stored) std::ignore = erase_page(pool_, grant_name);
+      insert_page(grant_name, get_object_bytes(grant));
+    }
+  }
+
+  // The registry client verifies them.
+  [[nodiscard]] std::vector<std::string> read_documents(const Grant& grant) const {
+    std::string text(kMaxValueBytes, '\0');
+    const std::string name = make_documents_name(grant.get_root_digest());
+    std::array lookups{Lookup{make_shared_key(name), std::as_writable_bytes(std::span(text))}};
+    if (!look_up_pages(lookups) || !lookups[0].result) return {};
+    text.resize(lookups[0].result->size);
+    std::istringstream input(text);
+    std::vector<std::string> documents;
+    // JSON has no zero byte.
+    for (std::string document; std::getline(input, document, '\0');) documents.push_back(document);
+    return documents;
+  }
+
+  static Status erase_page(PoolAccess& pool, const std::string& name) {
+    const Status status = pool.run_once(
+        [&](Session& session) { return page_cache::erase_page(session, make_shared_key(name)); });
+    return has_error(status, ErrorCode::not_found) ? Status{} : status;
+  }
+
+ private:
+  [[nodiscard]] Status look_up_pages(std::span<Lookup> lookups) const {
+    return pool_.run_once([&](Session& session) {
+      return page_cache::look_up_pages(session, lookups, page_cache::PageAccess::probe);
+    });
+  }
+
+  // Returns whether this call has stored the page.
+  bool insert_page(const std::string& name, Bytes page)
+      const {  // NOLINT(modernize-use-nodiscard): most callers can do without the page.
+    bool is_stored = false;
+    std::ignore = pool_.run_once([&](Session& session) {
+      return page_cache::insert_page(session, make_shared_key(name), page).map([&](bool is_new) {
+        is_stored = is_new;
+      });
+    });
+    return is_stored;
+  }
+
+  PoolAccess& pool_;
+  const std::string generation_name_;
+};
+
+OutageGrants::OutageGrants(Context& context) : context_(context) {
+  std::error_code error;
+  for (const fs::path& path : fs::directory_iterator(denials_directory_, error))
+    pending_denials_[path.filename()];
+}
+
+Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& request,
+                                                             const std::stop_token& stop_token) {
+  const registry::Reference& reference = request.reference;
+  const registry::ClientOptions& options = context_.client.get_options();
+  registry::DocumentCache cache = make_document_cache(
+      context_.pool, reference.repository,
+      context_.client.describe_endpoints(reference.repository.registry), request.tenant);
+  const RepositoryPages pages(context_.pool, request.tenant, reference.repository);
+  const auto is_usable = [&](const RepositoryPages::State& state) {
+    if (!state.has_current_grant() || !(reference.digest || options.outage_uses_last_tag))
+      return false;
+    const Duration age = options.clock->get_wall_time() - state.grant->time;
+    return options.outage_grace_period > std::max(age, Duration{}) && age > -kMaxClockSkew &&
+           !has_pending_denial(pages.get_generation_name());
+  };
+
+  publish_denials();
+  const WallTime request_time = options.clock->get_wall_time();
+  RepositoryPages::State state = pages.read_state(get_tag_or_digest(reference));
+  const bool writes_grants = options.outage_grace_period > Duration{};
+  if (state.generation == 0 && writes_grants) state.generation = pages.create_generation();
+  registry::RegistryAnswers answers{.has_fallback = is_usable(state)};
+  cache.answers = &answers;
+  auto image = context_.client.resolve_image(reference, request.keychain, stop_token, &cache,
+                                             request.tenant);
+  if (!image && answers.has_fallback && answers.is_outage()) {
+    // A denial may have come in the meantime.
+    if (const auto current = pages.read_state(get_tag_or_digest(reference)); is_usable(current)) {
+      registry::Reference granted = reference;
+      if (!granted.digest)
+        granted.digest =
+            registry::ContentDigest::parse(current.grant->get_root_digest()).value_or(Digest());
+      if (auto stored = context_.client.resolve_documents(
+              granted, pages.read_documents(*current.grant), request.tenant)) {
+        spdlog::warn("tenant {:?} gets {} by its last authorisation: {:?}", request.tenant,
+                     granted.to_string(), image.error().describe());
+        return Resolution{std::move(*stored), /*is_from_grant=*/true};
+      }
+    }
+  }
+  // The attempts that the fallback would have replaced are due now.
+  if (!image && answers.has_fallback && answers.has_retryable_failure) {
+    answers.has_fallback = false;
+    image = context_.client.resolve_image(reference, request.keychain, stop_token, &cache,
+                                          request.tenant);
+  }
+  if (!image) {
+    // Some registries answer 404 for a repository that the tenant may no longer read. A name that
+    // has never been granted is more likely a mistake.
+    const bool is_missing = answers.is_missing || has_error(image, ErrorCode::not_found);
+    if (answers.is_denied || has_error(image, ErrorCode::access_denied) ||
+        (is_missing && (state.has_current_grant() || state.generation == 0)))
+      record_denial(request.tenant, reference.repository);
+    return tl::unexpected(image.error());
+  }
+  if (state.generation != 0 && writes_grants)
+    pages.write_grants(*image, {state.generation, request_time},
+                       options.outage_grace_period / kRefreshCountPerPeriod, state);
+  return Resolution{std::move(*image)};
+}
+
+void OutageGrants::record_denial(const std::string& tenant,
+                                 const registry::Repository& repository) {
+  const std::string name = RepositoryPages(context_.pool, tenant, repository).get_generation_name();
+  if (RepositoryPages::erase_page(context_.pool, name)) return;
+  const std::lock_guard lock(mutex_);
+  pending_denials_[name] = ++denial_count_;
+  // On a failing disk, the denial lasts as long as this process.
+  std::error_code error;
+  fs::create_directory(denials_directory_, error);
+  const std::ofstream file(denials_directory_ / name);
+  const std::ofstream marker(context_.options.directory / kResumeMarkerName);
+}
+
+void OutageGrants::publish_denials() {
+  std::unique_lock lock(mutex_);
+  const auto denials = pending_denials_;
+  lock.unlock();
+  for (const auto& [name, number] : denials) {
+    if (!RepositoryPages::erase_page(context_.pool, name)) return;
+    const std::lock_guard erase_lock(mutex_);
+    const auto entry = pending_denials_.find(name);
+    if (entry == pending_denials_.end() || entry->second != number) continue;
+    pending_denials_.erase(entry);
+    ::unlink((denials_directory_ / name).c_str());
+  }
+}
+
+bool OutageGrants::has_pending_denial(const std::string& generation_name) {
+  const std::lock_guard lock(mutex_);
+  return pending_denials_.contains(generation_name);
+}
+
+std::vector<std::string> OutageGrants::list_page_names(const ImageRecord& record) {
+  const RepositoryPages pages(context_.pool, record.tenant, record.reference.repository);
+  std::vector names{pages.get_generation_name()};
+  for (const std::string& name :
+       {get_tag_or_digest(record.reference), record.manifest_digest.to_string()}) {
+    const std::optional<Grant> grant = pages.read_state(name).grant;
+    if (!grant) continue;
+    names.insert(names.end(),
+                 {pages.make_grant_name(name), pages.make_grant_name(grant->get_root_digest()),
+                  pages.make_documents_name(grant->get_root_digest())});
+  }
+  return names;
+}
+
+}  // namespace rackpool::image
