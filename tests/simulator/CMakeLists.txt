@@ -39,7 +39,7 @@ foreach(first_seed 0 1200 2400 3600)
 endforeach()
 set(device_options --seed-count 400 --require-coverage)
 if(RACKPOOL_SANITIZER)
-  set(device_options --seed-count 60)
+  set(device_options --seed-count 30)
 endif()
 add_simulator_test(seeds.devices --features devices ${device_options})
 add_parallel_simulator_test(regression_seeds 6

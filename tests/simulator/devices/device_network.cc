@@ -106,7 +106,7 @@ void DeviceNetwork::schedule_action(Duration delay, std::function<void()> action
 }
 
 void DeviceNetwork::run_actions() {
-  while (true) {
+  while (!is_stopped_) {
     const Duration delay =
         actions_.empty() ? Duration::max() : actions_.begin()->first - scheduler_.get_time();
     if (delay > Duration::zero()) {

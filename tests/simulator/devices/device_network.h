@@ -76,6 +76,12 @@ class DeviceNetwork {
   void schedule_action(Duration delay, std::function<void()> action,
                        std::function<bool()> is_blocked = {});
 
+  // Makes the network's task return.
+  void stop() {
+    is_stopped_ = true;
+    scheduler_.wake_all(&actions_);
+  }
+
  private:
   class Channel;
   class Transport;
@@ -128,6 +134,7 @@ class DeviceNetwork {
   std::map<std::pair<DeviceId, DeviceId>, Duration> arrival_times_;
   std::multimap<Duration, Action> actions_;
   std::vector<Action> blocked_actions_;
+  bool is_stopped_ = false;
 };
 
 }  // namespace rackpool::simulation

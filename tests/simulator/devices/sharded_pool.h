@@ -33,6 +33,9 @@ class ShardedPool final : public PoolBackEnd {
   // Compares each shard's memory with the specification, where the moment allows that.
   void check_replicas();
 
+  // Ends the task that runs the devices.
+  void stop() { network_.stop(); }
+
   // The faults of devices.
   void set_paused(DeviceId id, bool is_paused);
   void set_cut(DeviceId id, const Cut& cut);

@@ -42,14 +42,15 @@ void run_on_devices(const Geometry& geometry, const ContractBackend::Body& body)
   });
   Process& process = scheduler.create_process("contract");
   SimulatedRuntime runtime(scheduler, process, 3);
-  scheduler.start_task(process, "body", [&] {
+  const Task& task = scheduler.start_task(process, "body", [&] {
     while (!devices.is_settled()) scheduler.sleep_for(std::chrono::milliseconds(1));
     body(*pool.open_fabric(), runtime);
     devices.check_replicas();
-    scheduler.stop();
+    devices.stop();
   });
   scheduler.run();
   set_event_handler(nullptr);
+  EXPECT_TRUE(task.is_finished);
   EXPECT_EQ(recorder.get_violation().value_or(Violation{}).message, "");
 }
 
