@@ -389,6 +389,24 @@ TEST_F(RebuiltLayerTest, PullDownloadsAFifthAndProvesNothingForAnotherTenant) {
   EXPECT_EQ(registry_.take_layer_bytes(), second_.blob.size());
 }
 
+// No page is missing, so the rebuild reads nothing of the blob that would reveal them.
+TEST_F(RebuiltLayerTest, WrongCheckpointsAreReplacedAtTheFirstRefetch) {
+  start_rack(1);
+  ASSERT_THAT(mount_image(0, registry_.push_image("app", {first_})), IsOk());
+  std::vector<TarEntry> entries = first_.entries;
+  entries[0].mode = 0600;
+  const TestLayer layer(entries);
+  TestLayer described = layer;
+  described.set_blob(compress_gzip(build_tar(entries), /*level=*/2));
+  const Chain chain = mount_image(0, push_indexed_image("app", {layer}, {{described}})).value();
+  ASSERT_EQ(get_store().get_counters().fills.rebuilt_layer_count, 1);
+  for (int count = 0; count < 2; ++count) {
+    evict_all_pages();
+    EXPECT_THAT(verify_refetched_files(chain, layer), IsOk());
+  }
+  EXPECT_EQ(get_store().get_counters().layer_load_count, 2);
+}
+
 TEST_F(RebuiltLayerTest, WrongTarHeadersCostAWholeDownload) {
   start_rack(1);
   ASSERT_THAT(mount_image(0, registry_.push_image("app", {first_})), IsOk());

@@ -12,6 +12,8 @@ from containerd_driver import VERSIONS
 from containerd_fixtures import BASE_LAYER, SLEEP, USERS, Cluster, build_data_image
 from image_builder import Entry, build_image, build_layer
 from kubernetes_driver import NODE_NAME, TAINT_USER, Kubernetes, install_cni_plugin
+from lazy_start_fixtures import (HASH_OTHER, HASH_PACKED, OTHER_OUTPUT, PACKED_OUTPUT,
+                                 IndexedImages, get_index_count)
 from outage_faults import inject_outage
 from rack_driver import wait_until
 
@@ -129,6 +131,17 @@ def test_pod_without_a_pull_gets_no_image_of_another_tenant(cluster, version):
         spec["volumes"][0]["image"]["reference"] = registry.push_image("private:volume", image)
         assert cluster.run_pod(None, None, "team-a", **spec, **secrets)[:64] == expected[:64]
         wait_for_refusal(kubernetes.create_pod(None, None, "default", **spec), namespace="default")
+
+
+def test_pod_starts_from_an_index_before_its_layer_is_available(cluster):
+    images = IndexedImages(cluster)
+    cluster.start_cluster("2", settings=images.settings)
+    reference, secrets = images.push_image("private"), cluster.create_alices_namespace("team-a")
+    images.hide_layer()
+    assert cluster.run_pod(reference, HASH_PACKED, "team-a", **secrets) == PACKED_OUTPUT
+    images.restore_layer()
+    wait_until(lambda: get_index_count(cluster.rack, "confirmed") == 1, 120)
+    assert cluster.run_pod(reference, HASH_OTHER, "team-a", **secrets) == OTHER_OUTPUT
 
 
 def test_shared_private_image_and_revocation_need_a_pull(cluster):

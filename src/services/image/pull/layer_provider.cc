@@ -333,11 +333,13 @@ Status LayerProvider::check_queue_timeout(std::optional<TimePoint>& congestion_s
 
 Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,
                                             const std::function<void()>& on_download,
-                                            bool may_use_memory) {
+                                            bool may_use_memory,
+                                            std::optional<std::uint64_t> wrong_checksum) {
   std::optional<OpenLayer> opened;
   const auto find_table = [&]() -> Result<bool> {
     return find_layer_table(context_, layer, may_use_memory).map([&](const auto& found) {
-      return !!(opened = found);
+      opened = found;
+      return found && found->file->get_checksum() != wrong_checksum;
     });
   };
   const auto load = [&](const LoadPermits& permits) {

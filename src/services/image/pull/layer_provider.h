@@ -67,10 +67,11 @@ class LayerProvider {
   // Returns the table from disk or from the pool, and loads the layer again if both have lost it.
   // That load calls `on_download`, if it is set, for each piece of the blob. A wait for another
   // load calls it whenever that one has made progress.
-  // `may_use_memory` is as for `find_layer_table`.
+  // `may_use_memory` is as for `find_layer_table`. A table with `wrong_checksum` is replaced.
   [[nodiscard]] Result<OpenLayer> open_layer(const ImageLayer& layer,
                                              const std::function<void()>& on_download = {},
-                                             bool may_use_memory = false);
+                                             bool may_use_memory = false,
+                                             std::optional<std::uint64_t> wrong_checksum = {});
 
  private:
   struct Job {

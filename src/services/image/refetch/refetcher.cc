@@ -157,7 +157,7 @@ Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request
     // After an error, such as a full disk, `load_table` looks for the table again and has retries.
     const TablePointer file =
         context_.tables.find_table(make_layer_table_name(*origin.layer)).value_or(nullptr);
-    if (!file) return candidate;
+    if (!file || find_wrong_checksum(*origin.layer)) return candidate;
     const Result<TableCharge> charge = charge_table(origin.record->tenant, file->get_size());
     if (!charge) return candidate;
     const auto table = find_layer_table(context_, *origin.layer).value_or(std::nullopt);
@@ -360,9 +360,29 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
     // Once serving has begun, `fetch` no longer exists, so the call must not be repeated.
     return is_serving ? Status{} : result;
   };
-  const Status status =
+  Status status =
       catch_exceptions([&] { return registry::run_with_endpoint_fallback(fetch_page); });
+  if (has_error(status, ErrorCode::corrupt) && suspect_table(candidate))
+    status.error().code = ErrorCode::unavailable;
   if (!is_serving) finish_fetch(candidate, status);
+}
+
+bool Refetcher::suspect_table(const Candidate& candidate) {
+  const std::string& name = candidate.origin.layer->table_name;
+  if (name.empty()) return false;
+  const std::lock_guard lock(mutex_);
+  const SuspectTable& table =
+      suspect_tables_.try_emplace(name, candidate.fetcher->get_table_checksum()).first->second;
+  std::shared_ptr<SpanFetcher>& fetcher = fetchers_[name].value;
+  if (!table.is_replaced) fetcher.reset();
+  return fetcher != candidate.fetcher;
+}
+
+std::optional<std::uint64_t> Refetcher::find_wrong_checksum(const ImageLayer& layer) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = suspect_tables_.find(layer.table_name);
+  if (entry == suspect_tables_.end() || entry->second.is_replaced) return std::nullopt;
+  return entry->second.checksum;
 }
 
 Status Refetcher::load_table(const Candidate& candidate, Fetch& fetch) {
@@ -371,9 +391,15 @@ Status Refetcher::load_table(const Candidate& candidate, Fetch& fetch) {
   const TablePointer file = context_.tables.find_on_disk(make_layer_table_name(*origin.layer));
   Result<TableCharge> charge = charge_table(origin.record->tenant, file ? file->get_size() : 0);
   RACKPOOL_TRY(charge);
+  const std::optional<std::uint64_t> wrong_checksum = find_wrong_checksum(*origin.layer);
   const auto keep_table = [&](const OpenLayer& table) -> Status {
     if (!file) charge = charge_table(origin.record->tenant, table.bytes.size);
     RACKPOOL_TRY(charge);
+    if (wrong_checksum) {
+      const std::lock_guard lock(mutex_);
+      suspect_tables_[origin.layer->table_name].is_replaced = true;
+      fetchers_[origin.layer->table_name].value.reset();
+    }
     std::ignore = add_fetcher(*origin.layer, table, *charge);
     return {};
   };
@@ -385,7 +411,7 @@ Status Refetcher::load_table(const Candidate& candidate, Fetch& fetch) {
                              /*retries_mirrors=*/false)
             .open_layer(
                 *origin.layer, [&] { fetch.record_bytes(clock_.get_time()); },
-                /*may_use_memory=*/true)
+                /*may_use_memory=*/true, wrong_checksum)
             .and_then(keep_table);
       });
 }
@@ -431,6 +457,8 @@ void Refetcher::close_idle_sources() {
   join_ended_threads();
   std::erase_if(sources_, is_idle);
   std::erase_if(fetchers_, is_idle);
+  std::erase_if(suspect_tables_,
+                [&](const auto& entry) { return !fetchers_.contains(entry.first); });
   if (fetchers_.empty()) page_buffer_.erase_pages();
 }
 

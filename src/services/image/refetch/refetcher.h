@@ -114,6 +114,13 @@ class Refetcher {
     std::shared_ptr<T> value;
     TimePoint use_time;
   };
+  // A rebuilt layer's table has the checkpoints that a start index states. If a span does not
+  // decode, the node downloads the whole blob once, and replaces the table.
+  struct SuspectTable {
+    std::uint64_t checksum = 0;
+    bool is_replaced = false;
+  };
+
   // One way to get the page of a read.
   struct Candidate {
     LayerSource origin;
@@ -154,6 +161,10 @@ class Refetcher {
   // These run on the thread of a fetch.
   void fetch_span(const Candidate& candidate, std::uint32_t page_index, Fetch& fetch);
   [[nodiscard]] Status load_table(const Candidate& candidate, Fetch& fetch);
+  // Returns whether a read should be repeated after a span of `candidate` has failed to decode.
+  [[nodiscard]] bool suspect_table(const Candidate& candidate);
+  // Returns the checksum of the layer's table if that must be replaced.
+  [[nodiscard]] std::optional<std::uint64_t> find_wrong_checksum(const ImageLayer& layer);
   void deliver_page(const Digest& digest, Bytes page);
   void finish_fetch(const Candidate& candidate, const Status& status);
 
@@ -178,8 +189,9 @@ class Refetcher {
   PauseHistory pauses_;
   // By tenant and name.
   std::map<std::pair<std::string, std::string>, CacheEntry<Source>> sources_;
-  // By the name of the layer table.
+  // These two are by the name of the layer table.
   std::map<std::string, CacheEntry<SpanFetcher>> fetchers_;
+  std::map<std::string, SuspectTable> suspect_tables_;
   std::vector<std::future<void>> threads_;
 };
 

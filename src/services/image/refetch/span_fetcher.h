@@ -38,6 +38,7 @@ class SpanFetcher {
 
   [[nodiscard]] std::span<const PageRecord> get_pages() const { return layer_.table.shared.pages; }
   [[nodiscard]] std::uint64_t get_table_bytes() const { return layer_.bytes.size; }
+  [[nodiscard]] std::uint64_t get_table_checksum() const { return layer_.file->get_checksum(); }
   [[nodiscard]] const SpanReader& get_reader() const { return reader_; }
 
   struct Request {
