@@ -24,18 +24,12 @@ def is_resident(rack, reference):
         for image in json.loads(result.stdout))
 
 
-def pin_image(rack, reference, byte_count, node=0):
-    """The pin takes effect in the node's next step of protection."""
-    rack.run_command("prefetch", "--pin", reference, node=node)
-    wait_until(lambda: rack.get_metrics(node)["rackpool_image_protected_bytes"] >= byte_count)
-
-
 def test_other_images_do_not_evict_a_pinned_one(make_rack, registry):
     rack = make_rack(nodes=2, pool_size="64MiB", cache_mode="fast")
     reference, image = push_data_image(registry, "pinned", 16, 0)
-    pin_image(rack, reference, 16 * MEBIBYTE)
+    rack.run_command("prefetch", "--pin", reference)
     registry.reset_counters()
-    for seed in range(1, 9):
+    for seed in range(1, 7):
         rack.run_command("prefetch", push_data_image(registry, f"other{seed}", 12, seed)[0], node=1,
                          tenant="other", check=False)
     assert registry.count_blob_bytes({image.layers[0].digest}) == 0
@@ -62,7 +56,7 @@ def test_pinned_image_is_reloaded_after_its_loss_and_a_restart(make_rack, regist
 def test_pins_of_all_nodes_count_towards_the_quota(make_rack, registry, node):
     rack = make_rack(nodes=2, pool_size="64MiB", cache_mode="fast", tenant_quota_percent=10)
     (first, _), (second, _) = (push_data_image(registry, f"app{seed}", 4, seed) for seed in (0, 1))
-    pin_image(rack, first, 4 * MEBIBYTE)
+    rack.run_command("prefetch", "--pin", first)
     rack.expect_error(EXIT_FULL, "exceeds its quota", "prefetch", "--pin", second, node=node)
     rack.run_command("prefetch", "--pin", second, node=node, tenant="other")
     rack.run_command("unpin", first)

@@ -31,11 +31,12 @@ Status Maintenance::start_steps(std::jthread& thread, void (Maintenance::*run_st
 }
 
 void Maintenance::run_pool_step() {
+  const std::uint64_t pin_change_count = context_.pin_change_count;
   update_protector();
   // A fenced node does not wait for its rejoin here.
   if (context_.pool.run_once(&Session::check_attached)) {
     grants_.publish_denials();
-    std::ignore = protector_.run_step();
+    if (protector_.run_step()) context_.applied_pin_change_count = pin_change_count;
     std::ignore = publisher_.publish_images();
   }
 }
@@ -61,7 +62,8 @@ void Maintenance::update_protector() {
   constexpr std::size_t kChainsPerStep = 256;
   const std::size_t chain_count = protector_state_.second.size();
   if (++steps_since_update_ <
-      std::min<std::size_t>(chain_count / kChainsPerStep, kStepsPerInterval / 2))
+          std::min<std::size_t>(chain_count / kChainsPerStep, kStepsPerInterval / 2) &&
+      context_.applied_pin_change_count == context_.pin_change_count)
     return;
   const std::uint64_t change_count = chains_.count_changes();
   const std::vector<ChainPointer> chains = chains_.list_chains();

@@ -1,7 +1,8 @@
 // Keeps the images that this node has pinned in the pool (journal/decisions/pinned-images.md).
 //
 // A pin is a lease of Owner::pin. The keeper holds the chain of each open, so that the Protector
-// retains its pages, and reloads the pages that the Protector reports as lost.
+// retains its pages, and reloads the pages that the Protector reports as lost. Reloads have a
+// thread of their own, because one can wait minutes for a registry.
 #pragma once
 
 #include <thread>
@@ -23,27 +24,33 @@ class PinKeeper {
   [[nodiscard]] Status pin_image(std::string_view tenant, const Image& image);
 
  private:
-  struct KeptImage {
-    std::optional<Chain> chain;
+  // A tenant and a chain id.
+  using ChainKey = std::pair<std::string, Digest>;
+
+  struct ReloadState {
     // Context::lost_pin_count before the last complete reload. Nullopt before the first.
     std::optional<std::uint64_t> lost_pin_count;
     TimePoint retry_time;
     Duration retry_delay{};
   };
 
-  // The caller holds `mutex_`.
-  [[nodiscard]] Status start_keeping();
-  void run_step();
-  [[nodiscard]] Status reload_image(const ImageRecord& record, KeptImage& image);
+  // The callers of these two hold `mutex_`.
+  [[nodiscard]] Status start_threads();
+  [[nodiscard]] Status add_pin(std::string_view tenant, const Image& image);
+  // The steps of the two threads.
+  void hold_chains();
+  void reload_chains();
 
   Context& context_;
   OutageGrants& grants_;
   Store* store_ = nullptr;
-  // Orders the changes of pins, and guards `thread_`.
+  // Only `reload_thread_` uses it.
+  std::map<ChainKey, ReloadState> reload_states_;
+  // Orders the additions of pins, and guards the members below.
   std::mutex mutex_;
-  // By tenant and chain id. Only the thread uses it.
-  std::map<std::pair<std::string, Digest>, KeptImage> images_;
-  std::jthread thread_;
+  std::map<ChainKey, Chain> chains_;
+  std::jthread hold_thread_;
+  std::jthread reload_thread_;
 };
 
 }  // namespace rackpool::image

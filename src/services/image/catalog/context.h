@@ -47,6 +47,8 @@ struct Context {
   // absent.
   std::atomic<std::uint64_t> pin_change_count{0};
   std::atomic<std::uint64_t> lost_pin_count{0};
+  // The `pin_change_count` that the protection of pages reflects.
+  std::atomic<std::uint64_t> applied_pin_change_count{0};
   std::atomic<std::uint64_t> uncached_page_count{0};
   // As in FillCounters.
   std::atomic<std::uint64_t> confirmed_index_count{0};
