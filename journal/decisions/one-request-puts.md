@@ -12,6 +12,7 @@ machine, and equal runs differed by up to 25%. Each row compares neighbouring ru
 | `Port::commit`: the lines and the compare-exchange in one request | 1.68 to 2.23 | 1.05 to 1.72 |
 | One pass that prefetches a few requests ahead, and no fence before waking data waiters | 1.88 and 2.44 to 2.36 and 2.39 | 1.42 and 1.69 to 1.48 and 1.97 |
 | Flush payloads after the responses; prefetch 8 requests ahead instead of 3 | No gain | 1.85 to 2.05 |
+| One checksum for each operation, 64-byte non-temporal stores, and no poll of a ring that was just answered | 2.77 to 2.70 | 1.79 and 2.17 to 2.22 and 2.21 |
 
 `bench/commit` has 64-byte values, 15 nodes and 4M keys. These are single runs of 0.8 s.
 
@@ -21,6 +22,10 @@ machine, and equal runs differed by up to 25%. Each row compares neighbouring ru
 | | `put_async` alone, puts/s | 8.1M to 7.6M | 4.9M to 7.8M |
 | Large values bypass the simulated cache, and native's flush of own lines | One put of 1 MiB | 319 to 265 us | 342 to 219 us |
 | | One put of 64 KiB | 30 to 25 us | 25 to 20 us |
+
+**The replay,** on 16 cores, then carried all 19.6M lookups/s on `file` with 13.1 busy cores, and 14.2M on `native`, where those cores were the limit. With 1,000
+nodes on `file` it carried 9.9M. A ring stayed in the polled set for 1,024 polls, and each such ring lengthened the polls, so hundreds stayed. Above 40 active
+rings, one now stays for 16 polls, which gave 12.2M.
 
 **The roofline.** A put of 5 lines costs the executor about 13 misses: the request, the payload, the destination, the slot and the response. A core overlaps about
 20, so each costs 19 ns, and the put 250 ns. Timestamps inside the executor showed 160 to 220 ns for each request on `file` and 190 to 290 ns on `native`, and

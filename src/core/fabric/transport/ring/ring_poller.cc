@@ -9,6 +9,10 @@ constexpr std::size_t kIdleRingsPerPoll = 4;
 constexpr std::size_t kPollsPerSweep = 16;
 // With doorbells, a poll takes nanoseconds, and setting a doorbell again takes a cache miss.
 constexpr std::uint64_t kAnnouncedPollCount = 1024;
+// Beyond this many active rings, most belong to threads that have no core. Each lengthens a poll,
+// and so the time for which all others stay active.
+constexpr std::size_t kMaxLongActiveRingCount = 40;
+constexpr std::uint64_t kShortAnnouncedPollCount = 16;
 
 }  // namespace
 
@@ -24,9 +28,12 @@ void RingPoller::remove_port(NodeId node_id) {
 
 void RingPoller::mark_active(std::size_t ring_index) {
   std::uint64_t duration = kActivePollCount;
-  // Renewals are a tick apart.
-  if (doorbells_ != nullptr)
-    duration = RingId::from_index(ring_index).kind == RingKind::lease ? 0 : kAnnouncedPollCount;
+  if (doorbells_ != nullptr) {
+    duration = active_rings_.size() <= kMaxLongActiveRingCount ? kAnnouncedPollCount
+                                                               : kShortAnnouncedPollCount;
+    // Renewals are a tick apart.
+    if (RingId::from_index(ring_index).kind == RingKind::lease) duration = 0;
+  }
   if (std::exchange(last_active_polls_[ring_index], poll_count_ + duration) == 0)
     active_rings_.push_back(ring_index);
 }
