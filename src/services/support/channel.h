@@ -44,10 +44,11 @@ class Channel {
     return take_item(lock);
   }
 
-  [[nodiscard]] bool is_empty() {
+  [[nodiscard]] std::size_t get_size() {
     const std::lock_guard lock(mutex_);
-    return items_.empty();
+    return items_.size();
   }
+  [[nodiscard]] bool is_empty() { return get_size() == 0; }
 
   void close() {
     const std::lock_guard lock(mutex_);

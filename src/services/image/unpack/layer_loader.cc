@@ -33,6 +33,7 @@ class HashStage {
   }
 
   void add_block(Block block) { blocks_.push(std::move(block)); }
+  [[nodiscard]] std::size_t get_backlog() { return blocks_.get_size(); }
 
   void finish() {
     blocks_.close();
@@ -75,6 +76,26 @@ class SpeculationTask {
   std::shared_ptr<State> state_;
   // After an error, `result` is empty and the decompression stage inflates the block.
   std::future<Status> done_;
+};
+
+// A speculation inflates its block twice. So only as many blocks get one as keep the stages after
+// the decompression busy. See journal/decisions/parallel-ranges.md.
+class SpeculationRate {
+ public:
+  // `backlog` is the number of blocks that wait for the slowest later stage.
+  [[nodiscard]] bool should_speculate(std::size_t backlog) {
+    if (backlog == 0) rate_ = std::min(rate_ + 1, kFullRate);
+    if (backlog > kOutputQueueLength / 2) rate_ = std::max(rate_ - 1, 0);
+    credit_ += rate_;
+    if (credit_ < kFullRate) return false;
+    credit_ -= kFullRate;
+    return true;
+  }
+
+ private:
+  static constexpr int kFullRate = 32;
+  int rate_ = kFullRate;
+  int credit_ = 0;
 };
 
 struct InputItem {
@@ -183,7 +204,9 @@ class LayerLoader {
     blob_hash_.add_block(block);
     // An empty queue means that the download is the slower stage.
     const bool should_speculate = request_.inflate_in_parallel &&
-                                  summary_.compression == Compression::gzip && !input_.is_empty();
+                                  summary_.compression == Compression::gzip && !input_.is_empty() &&
+                                  speculation_rate_.should_speculate(
+                                      std::max(output_.get_size(), stream_hash_.get_backlog()));
     const bool is_accepted = input_.push(
         {block, should_speculate ? SpeculationTask(workers_, block, speculation_buffers_)
                                  : SpeculationTask()});
@@ -271,6 +294,8 @@ class LayerLoader {
   Status status_;
   std::stop_source stop_source_;
 
+  // Of the download stage.
+  SpeculationRate speculation_rate_;
   // The download stage writes `compression` and `blob_bytes`. The decompression stage writes
   // `stream_bytes`, `checkpoints_` and the windows.
   LayerSummary summary_;
