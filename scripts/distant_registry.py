@@ -10,6 +10,7 @@ import hashlib
 import json
 import re
 import socket
+import ssl
 import tempfile
 import threading
 import time
@@ -25,6 +26,7 @@ from urllib.parse import parse_qsl, urlsplit
 CHUNK_BYTES = 256 << 10
 # A link that has been idle may send this far ahead, which absorbs the inaccuracy of sleeps.
 BURST_S = 0.005
+TLS_HANDSHAKE_BYTE = b"\x16"
 INDEX_MEDIA_TYPE = "application/vnd.oci.image.index.v1+json"
 PATH_PATTERN = re.compile(r"/v2/(.+)/(blobs/uploads|blobs|manifests|referrers)/([^/]*)")
 
@@ -65,6 +67,8 @@ class DistantRegistry(ThreadingHTTPServer):
         self.host = f"127.0.0.1:{self.server_port}"
         self.upload_directory, self.limits = upload_directory, limits
         self.supports_ranges = self.supports_referrers = True
+        # If set, the same port also accepts TLS.
+        self.tls_context: ssl.SSLContext | None = None
         self.paths_by_digest: dict[str, Path] = {}
         # The key is a repository, and a tag or a digest.
         self.manifests: dict[tuple[str, str], bytes] = {}
@@ -115,12 +119,18 @@ class RequestHandler(BaseHTTPRequestHandler):
     server: DistantRegistry
     connection: socket.socket
 
+    def setup(self) -> None:
+        context = self.server.tls_context
+        if context and self.request.recv(1, socket.MSG_PEEK) == TLS_HANDSHAKE_BYTE:
+            self.request = context.wrap_socket(self.request, server_side=True)
+        super().setup()
+
     def handle(self) -> None:
         self.link = Link()
         with self.server.lock:
             self.server.statistics.connection_count += 1
         time.sleep(self.server.limits.round_trip_s)
-        with suppress(ConnectionError):
+        with suppress(ConnectionError, ssl.SSLError):
             super().handle()
 
     def handle_request(self) -> None:

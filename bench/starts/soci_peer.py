@@ -1,6 +1,7 @@
 """The SOCI snapshotter, which scripts/install_containerd.sh --with-soci unpacks."""
 
 import os
+import ssl
 import subprocess
 import tempfile
 import time
@@ -10,6 +11,7 @@ from pathlib import Path
 
 from containerd_driver import TOOLS_DIRECTORY, Containerd
 from deployment_harness import Deployment, Kubelet
+from distant_registry import DistantRegistry
 from images import Image
 from runners import run_command
 
@@ -61,6 +63,16 @@ def mount_shared_directory(parent: Path) -> Iterator[Path]:
             run_command(["umount", "--lazy", directory])
 
 
+def enable_tls(registry: DistantRegistry, directory: Path) -> Path:
+    """Returns the certificate. SOCI fetches its index over TLS, even from loopback."""
+    certificate, key = directory / "certificate.pem", directory / "key.pem"
+    run_command(["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=registry",
+                 "-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key])
+    registry.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    registry.tls_context.load_cert_chain(certificate, key)
+    return certificate
+
+
 @contextmanager
 def start_soci_kubelet(deployment: Deployment) -> Iterator[Kubelet]:
     with mount_shared_directory(deployment.state_directory) as directory:
@@ -68,7 +80,9 @@ def start_soci_kubelet(deployment: Deployment) -> Iterator[Kubelet]:
         config.write_text(SNAPSHOTTER_SETTINGS)
         command = build_command(directory, "soci-snapshotter-grpc", f"-address={socket}",
                                 f"-config={config}", f"-root={directory}/root", "-log-level=error")
-        with subprocess.Popen(command, env={**os.environ, "DOCKER_CONFIG": str(directory)}) as soci:
+        environment = {**os.environ, "DOCKER_CONFIG": str(directory),
+                       "SSL_CERT_FILE": str(enable_tls(deployment.registry, directory))}
+        with subprocess.Popen(command, env=environment) as soci:
             try:
                 while not socket.exists() and soci.poll() is None:
                     time.sleep(0.02)
@@ -78,5 +92,8 @@ def start_soci_kubelet(deployment: Deployment) -> Iterator[Kubelet]:
                         file.write(CONTAINERD_SETTINGS.format(socket=socket))
                     runtime.start_process()
                     yield deployment.run_pod(runtime)
+                    mounts = Path("/proc/self/mounts").read_text()
+                    assert f"soci {directory}/" in mounts, "SOCI has loaded no layer lazily"
             finally:
+                deployment.registry.tls_context = None
                 soci.kill()
