@@ -33,6 +33,8 @@ struct Settings {
   // The size of the content that page reads and the stream deliver.
   std::uint64_t content_bytes;
   Duration run_duration;
+  // Several devices share `server_cores`.
+  std::uint32_t device_count = 1;
 };
 
 // One client thread's request. Returns how many keys or bytes it received and checked.

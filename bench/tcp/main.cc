@@ -32,6 +32,7 @@ struct Options {
   std::vector<std::size_t> batch_sizes{1, 4, 16, 64, 256};
   std::size_t value_bytes = Settings{}.value_bytes;
   std::size_t read_bytes = Settings{}.read_bytes;
+  std::uint32_t device_count = 1;
 
   [[nodiscard]] bool has_part(std::string_view name) const {
     return std::ranges::find(parts, name) != parts.end();
@@ -48,7 +49,8 @@ Settings make_settings(const Options& options) {
                     .value_bytes = options.value_bytes,
                     .read_bytes = options.read_bytes,
                     .content_bytes = options.has_part("reads") ? content_bytes : 0,
-                    .run_duration = is_quick ? 150ms : 600ms};
+                    .run_duration = is_quick ? 150ms : 600ms,
+                    .device_count = options.device_count};
   cpu_set_t usable;
   sched_getaffinity(0, sizeof usable, &usable);
   std::vector<int> cores;
@@ -207,6 +209,8 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember({8, 64, 256, 1024, 4096, 16384, 65536}));
   parser.add_option("--read-bytes", options.read_bytes, "The size of each page read")
       ->check(CLI::IsMember({4096, 16384, 131072, 1048576, 8388608}));
+  parser.add_option("--devices", options.device_count, "The devices of the pool")
+      ->check(CLI::Range(1, 64));
   CLI11_PARSE(parser, argc, argv);
   // With a private mount namespace, the pools' tmpfs mounts end with this process however it ends.
   if (unshare(CLONE_NEWNS) == 0) mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr);

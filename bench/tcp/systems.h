@@ -9,6 +9,7 @@
 
 #include "harness.h"
 #include "rackpool/node.h"
+#include "rackpool/pool.h"
 #include "support/temporary_directory.h"
 
 namespace rackpool::tcp_benchmark {
@@ -55,6 +56,8 @@ class TcpRack {
     ~RackDirectory();
   };
 
+  [[nodiscard]] PoolLocation start_devices(const PoolOptions& options);
+  [[nodiscard]] PoolLocation start_pool_process(const PoolOptions& options);
   void load_data(std::size_t node_index);
 
   const Settings& settings_;

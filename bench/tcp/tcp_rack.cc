@@ -5,8 +5,10 @@
 #include "rackpool/page_cache.h"
 #include "rackpool/pool.h"
 #include "systems.h"
+#include "tools/rack/launcher.h"
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/process.h"
+#include "tools/rack/teardown.h"
 
 namespace rackpool::tcp_benchmark {
 namespace {
@@ -23,20 +25,22 @@ PageSource make_page_source(const Settings& settings) {
 
 }  // namespace
 
-TcpRack::RackDirectory::~RackDirectory() {
-  static_cast<void>(rack::remove_memory_pool(get_path()));
+TcpRack::RackDirectory::~RackDirectory() { static_cast<void>(rack::stop_rack({get_path()})); }
+
+PoolLocation TcpRack::start_devices(const PoolOptions& options) {
+  std::async(std::launch::async, [&] {
+    pin_thread(settings_.server_cores);
+    get_or_throw(rack::start_pool_process({directory_.get_path()},
+                                          {.pool = options, .device_count = settings_.device_count},
+                                          rack::StartMode::detached));
+  }).get();
+  return {.rack_directory = directory_.get_path()};
 }
 
-TcpRack::TcpRack(const Settings& settings, std::size_t node_count) : settings_(settings) {
-  get_or_throw(rack::create_memory_pool(
-      directory_.get_path(),
-      {.pool_bytes = 2 * settings.content_bytes + 2 * settings.key_count * settings.value_bytes +
-                     (std::uint64_t{1} << 30),
-       .node_count = static_cast<std::uint32_t>(node_count),
-       .index_capacity = 2 * settings.key_count + settings.content_bytes / 65536,
-       .is_remote = true}));
-  const PoolLocation location{.address = concatenate("127.0.0.1:", find_free_port()),
-                              .credentials_directory = directory_.get_path() / "credentials"};
+PoolLocation TcpRack::start_pool_process(const PoolOptions& options) {
+  get_or_throw(rack::create_memory_pool(directory_.get_path(), options));
+  PoolLocation location{.address = concatenate("127.0.0.1:", find_free_port()),
+                        .credentials_directory = directory_.get_path() / "credentials"};
   get_or_throw(create_credentials(location.credentials_directory));
   const std::vector<std::string> arguments{rack::get_sibling_program("rackpool-pool"),
                                            "--pool-file",
@@ -45,8 +49,20 @@ TcpRack::TcpRack(const Settings& settings, std::size_t node_count) : settings_(s
                                            location.address,
                                            "--credentials",
                                            location.credentials_directory};
-  process_.emplace(settings, arguments);
+  process_.emplace(settings_, arguments);
   wait_until("rackpool-pool", [&] { return Inspector::open(location).has_value(); });
+  return location;
+}
+
+TcpRack::TcpRack(const Settings& settings, std::size_t node_count) : settings_(settings) {
+  const PoolOptions options{
+      .pool_bytes = 2 * settings.content_bytes + 2 * settings.key_count * settings.value_bytes +
+                    (std::uint64_t{1} << 30),
+      .node_count = static_cast<std::uint32_t>(node_count),
+      .index_capacity = 2 * settings.key_count + settings.content_bytes / 65536,
+      .is_remote = true};
+  const PoolLocation location =
+      settings.device_count > 1 ? start_devices(options) : start_pool_process(options);
   for (std::uint32_t id = 0; id < node_count; ++id) {
     nodes_.push_back(get_or_throw(Node::join({.location = location, .node_id = NodeId{id}})));
   }
