@@ -43,7 +43,8 @@ Status DeviceRack::start_devices(const std::filesystem::path& directory, const P
     return make_system_error("cannot create a socket");
   socket_ = FileDescriptor(sockets[0]);
   FileDescriptor child_socket(sockets[1]);
-  if ((pid_ = ::fork()) < 0) return make_system_error("cannot start a process");
+  pid_ = ::fork();
+  if (pid_ < 0) return make_system_error("cannot start a process");
   if (pid_ == 0) {
     socket_ = {};
     ::setsid();

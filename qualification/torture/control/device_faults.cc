@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "rackpool/pool.h"
 #include "services/device/device_status.h"
@@ -52,7 +53,7 @@ Status DeviceFaults::restart_all_devices() {
 
 Status DeviceFaults::wait_for_pool(bool needs_all_copies) const {
   for (const Timestamp deadline = get_timestamp() + kRepairTimeout.count();;) {
-    const device::DeviceSetStatus status = device::query_devices({rack_.directory}).value();
+    const device::DeviceSetStatus status = get_checked(device::query_devices({rack_.directory}));
     if (needs_all_copies ? status.is_settled : status.is_available) return {};
     if (!status.lost_shards.empty())
       return make_error(ErrorCode::corrupt,

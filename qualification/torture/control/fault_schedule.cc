@@ -262,7 +262,9 @@ Duration FaultSchedule::draw_fatal_duration() {
 }
 
 Duration FaultSchedule::draw_duration(FaultKind kind) {
-  if (kind == FaultKind::scribble) return 100ms;
+  // A failover delays the node's stores, and its next fault must not overtake them.
+  if (kind == FaultKind::scribble)
+    return options_.has_kind(FaultKind::device) ? pool_.lease_duration : Duration(100ms);
   if (kind == FaultKind::stuck_reader || round_count_ == 1) return draw_fatal_duration();
   switch (random_.draw_below(4)) {
     case 0:
