@@ -33,7 +33,9 @@ std::size_t append_response(char* data, std::size_t /*unit*/, std::size_t size, 
 std::string parse_range(const json& response) {
   std::ignore = response.at("header");
   if (!response.contains("kvs")) return {};
-  return registry::decode_base64(response.at("kvs").at(0).value("value", "")).value();
+  const auto value = registry::decode_base64(response.at("kvs").at(0).value("value", ""));
+  if (!value) throw std::invalid_argument("the value is not base64");
+  return *value;
 }
 
 std::vector<EtcdMember> parse_members(const json& response) {

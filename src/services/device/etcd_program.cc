@@ -14,7 +14,7 @@ Result<fs::path> find_etcd_program() {
   const char* const path = std::getenv("PATH");
   const std::string directories = concatenate(path != nullptr ? path : "", ":/usr/bin");
   for (const auto directory : std::views::split(directories, ':')) {
-    const fs::path program = fs::path(directory.begin(), directory.end()) / "etcd";
+    fs::path program = fs::path(directory.begin(), directory.end()) / "etcd";
     if (program.is_absolute() && ::access(program.c_str(), X_OK) == 0) return program;
   }
   return make_error(ErrorCode::not_found,

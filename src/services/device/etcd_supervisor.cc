@@ -16,6 +16,8 @@ namespace fs = std::filesystem;
 constexpr Duration kMemberFailureTimeout = std::chrono::seconds(1);
 constexpr Duration kJoinInterval = std::chrono::milliseconds(250);
 constexpr Duration kMemberCheckInterval = std::chrono::seconds(1);
+// For a member that has ceased to answer, while two others do.
+constexpr Duration kStaleMemberTimeout = std::chrono::seconds(2);
 // For a cluster that has enough running members, but has not answered any device.
 constexpr Duration kQuorumTimeout = std::chrono::seconds(10);
 
@@ -160,7 +162,7 @@ Status EtcdSupervisor::start_member(const std::vector<std::string>& peer_urls, b
   spdlog::info("started an etcd member of generation {:x}", generation_.number);
   const std::lock_guard lock(mutex_);
   member_ = std::move(member);
-  is_member_current_ = false;
+  is_member_current_ = has_member_answered_ = false;
   member_time_ = clock_.get_time();
   if (is_paused_) member_.send_signal(SIGSTOP);
   return {};
@@ -176,6 +178,7 @@ void EtcdSupervisor::adopt_generation(const RackView& view, const EtcdGeneration
   progress_time_ = clock_.get_time();
   if (std::ranges::count(generation.founder_ids, view.get_own_report().process_id) == 0) return;
   std::vector<std::string> peer_urls;
+  peer_urls.reserve(generation.founder_ids.size());
   for (std::size_t device = 0; device < generation.founder_ids.size(); ++device)
     peer_urls.push_back(options_.addresses.at(device).get_etcd_peer_url());
   if (const Status status = start_member(peer_urls, true); !status)
@@ -205,7 +208,7 @@ void EtcdSupervisor::declare_generation_if_needed(const RackView& view) {
                             get_system_runtime().get_random() >> 32};
   for (std::size_t device = 0; device < std::min(kEtcdMemberCount, view.get_device_count());
        ++device)
-    generation.founder_ids.push_back(view.reports[device]->process_id);
+    generation.founder_ids.push_back(get_checked(view.reports[device]).process_id);
   adopt_generation(view, generation);
 }
 
@@ -250,7 +253,9 @@ void EtcdSupervisor::check_member(const RackView& view) {
                     }) < 2) {
     member_time_ = now;
   }
-  if (now - member_time_ >= kQuorumTimeout) stop_member();
+  has_member_answered_ |= is_current;
+  if (now - member_time_ >= (has_member_answered_ ? kStaleMemberTimeout : kQuorumTimeout))
+    stop_member();
   const std::lock_guard lock(mutex_);
   is_member_current_ = is_current;
 }

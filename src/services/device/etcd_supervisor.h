@@ -73,6 +73,7 @@ class EtcdSupervisor {
   TimePoint next_check_time_;
   // When the member last answered, was started, or had no quorum to answer with.
   TimePoint member_time_;
+  bool has_member_answered_ = false;
   // When a device last reached the store, or this one last declared a generation.
   TimePoint progress_time_;
   // Since a device last reached the store.

@@ -2,6 +2,7 @@
 // a value.
 #pragma once
 
+#include "core/base/checked_optional.h"
 #include "services/device/device_report.h"
 #include "services/support/clock.h"
 
@@ -23,7 +24,9 @@ struct RackView {
   [[nodiscard]] const std::optional<DeviceReport>& get_report(DeviceId device) const {
     return reports.at(to_integer(device));
   }
-  [[nodiscard]] const DeviceReport& get_own_report() const { return *get_report(own_device); }
+  [[nodiscard]] const DeviceReport& get_own_report() const {
+    return get_checked(get_report(own_device));
+  }
   [[nodiscard]] Duration get_silence(DeviceId device) const {
     return std::chrono::milliseconds(get_own_report().silence_ms.at(to_integer(device)));
   }

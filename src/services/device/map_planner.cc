@@ -142,12 +142,13 @@ std::optional<DeviceId> select_newest_map(const RackView& view) {
   std::optional<DeviceId> best_device;
   std::tuple<std::size_t, std::size_t, std::uint64_t> best_rank;
   for (const std::optional<DeviceReport>& report : view.reports) {
-    if (report->pool_id == 0) continue;
+    if (!report || report->pool_id == 0) continue;
     std::size_t adopter_count = 0;
     std::size_t holder_count = 0;
     for (const std::optional<DeviceReport>& other : view.reports) {
-      holder_count += other->pool_id == report->pool_id;
-      adopter_count += other->pool_id == report->pool_id && other->has_adopted_map;
+      if (!other || other->pool_id != report->pool_id) continue;
+      ++holder_count;
+      adopter_count += other->has_adopted_map;
     }
     if (const std::tuple rank(adopter_count, holder_count, report->map_version); rank > best_rank) {
       best_device = report->device;

@@ -11,6 +11,7 @@
 #include "core/base/file_descriptor.h"
 #include "core/base/units.h"
 #include "core/layout/layout.h"
+#include "services/support/cgroup_limit.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 
@@ -121,7 +122,8 @@ Status copy_sparse_file(const fs::path& source_path, const fs::path& destination
   bool is_copied = source && destination &&
                    ::ftruncate(destination.get(), ::lseek(source.get(), 0, SEEK_END)) == 0;
   for (off_t begin = 0; is_copied;) {
-    if ((begin = ::lseek(source.get(), begin, SEEK_DATA)) < 0) {
+    begin = ::lseek(source.get(), begin, SEEK_DATA);
+    if (begin < 0) {
       is_copied = errno == ENXIO;
       break;
     }
@@ -185,6 +187,15 @@ std::vector<ReplicaReport> ReplicaFiles::list_replicas(const ShardMap& map) cons
 
 Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
     const ShardMap& map, ShardId shard, ReplicaId replica) const {
+  // A tmpfs may be as large as all memory, so the allocation itself would invoke the OOM killer.
+  std::uint64_t required_bytes = 0;
+  for (const PoolRange& range : map.list_ranges(shard)) required_bytes += range.size;
+  if (const std::uint64_t available_bytes = read_available_memory_bytes();
+      required_bytes > available_bytes) {
+    return make_error(ErrorCode::full, concatenate("it needs ", format_size(required_bytes),
+                                                   ", but this machine has only ",
+                                                   format_size(available_bytes), " available"));
+  }
   const fs::path path = get_path(shard, replica);
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   const ReplicaHeader header{.pool_id = map.geometry.pool_id, .shard = to_integer(shard)};

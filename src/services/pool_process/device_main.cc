@@ -1,7 +1,9 @@
 // rackpool-device: one device of a pool of several devices.
 
+#include <linux/magic.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/statfs.h>
 
 #include <csignal>
 #include <iostream>
@@ -54,7 +56,12 @@ Status run_device(const daemon::RackLayout& rack, std::uint32_t device_id) {
   do {
     reason = catch_exceptions([&] { return serve_until_signal(rack, device_id, signals); });
   } while (reason == ExitReason::pool_replaced);
-  Status status = files.save_snapshot(rack.get_device_snapshot(device_id));
+  // A snapshot in memory would not survive a reboot either.
+  struct statfs file_system = {};
+  ::statfs(rack.get_nodes_directory().c_str(), &file_system);
+  Status status = file_system.f_type == TMPFS_MAGIC
+                      ? Status{}
+                      : files.save_snapshot(rack.get_device_snapshot(device_id));
   RACKPOOL_TRY(reason);
   return status;
 }

@@ -63,13 +63,13 @@ class RunningDevice final : public DeviceProcess {
     RACKPOOL_TRY(prepare_store(rack.get_device(settings_.device_id).get_etcd_directory()));
     PoolOptions pool = settings_.pool;
     pool.is_remote = true;
-    host_.emplace(ShardHostOptions{
+    host_ = std::make_unique<ShardHost>(ShardHostOptions{
         .memory_directory = rack.get_device_memory(settings_.device_id),
         .pool = pool,
         .device_count = static_cast<std::uint32_t>(addresses_.size()),
         .start_server = [this](const ShardMap& map) -> auto& { return server_->start_shards(map); },
         .on_pool_replaced = std::move(on_pool_replaced)});
-    controller_.emplace(*store_, *host_, clock_);
+    controller_ = std::make_unique<Controller>(*store_, *host_, clock_);
     RACKPOOL_ASSIGN(server,
                     tcp::DeviceServer::start(
                         {.device = identity_.device,
@@ -99,7 +99,7 @@ class RunningDevice final : public DeviceProcess {
                       daemon::read_file(settings_.credentials_directory / kAuthorityFileName));
       options.rack_digest = hash_text(authority, identity_.address_digest);
       options.credentials = find_etcd_credentials(settings_.etcd_credentials_directory);
-      store_.emplace(std::move(options));
+      store_ = std::make_unique<EtcdMapStore>(std::move(options));
       return {};
     }
     for (const std::string& text : addresses_) {
@@ -113,10 +113,11 @@ class RunningDevice final : public DeviceProcess {
                                          options.addresses.at(settings_.device_id).host,
                                          etcd_directory));
     options.credentials = find_etcd_credentials(etcd_directory);
-    supervisor_.emplace(EtcdSupervisorOptions{program, options.addresses, identity_.device,
-                                              listen_address, etcd_directory, options.credentials},
-                        clock_);
-    store_.emplace(std::move(options));
+    supervisor_ = std::make_unique<EtcdSupervisor>(
+        EtcdSupervisorOptions{program, options.addresses, identity_.device, listen_address,
+                              etcd_directory, options.credentials},
+        clock_);
+    store_ = std::make_unique<EtcdMapStore>(std::move(options));
     return {};
   }
 
@@ -212,10 +213,10 @@ class RunningDevice final : public DeviceProcess {
   // The fields of a report that never change.
   const DeviceReport identity_;
   FailureDetector detector_;
-  std::optional<EtcdMapStore> store_;
-  std::optional<EtcdSupervisor> supervisor_;
-  std::optional<ShardHost> host_;
-  std::optional<Controller> controller_;
+  std::unique_ptr<EtcdMapStore> store_;
+  std::unique_ptr<EtcdSupervisor> supervisor_;
+  std::unique_ptr<ShardHost> host_;
+  std::unique_ptr<Controller> controller_;
   std::unique_ptr<tcp::DeviceServer> server_;
   std::atomic<bool> is_cut_{false};
   std::vector<std::jthread> threads_;

@@ -5,6 +5,8 @@
 #include <fstream>
 #include <string>
 
+#include "services/support/host_memory.h"
+
 namespace rackpool {
 namespace {
 
@@ -35,6 +37,10 @@ std::uint64_t read_cgroup_memory_limit() { return read_lowest_limit("", "memory.
 
 std::uint64_t read_cgroup_thread_limit() {
   return std::min(read_lowest_limit("", "pids.max"), read_lowest_limit("pids", "pids.max"));
+}
+
+std::uint64_t read_available_memory_bytes() {
+  return std::min(read_memory_bytes("MemAvailable"), read_cgroup_memory_limit());
 }
 
 }  // namespace rackpool

@@ -10,5 +10,7 @@ namespace rackpool {
 [[nodiscard]] std::uint64_t read_cgroup_memory_limit();
 // Returns the lowest pids.max likewise, also in the cgroup v1 hierarchy.
 [[nodiscard]] std::uint64_t read_cgroup_thread_limit();
+// Returns the memory that this machine can still allocate, and at most the limit of the cgroup.
+[[nodiscard]] std::uint64_t read_available_memory_bytes();
 
 }  // namespace rackpool

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "core/base/checked_optional.h"
 #include "core/base/cores.h"
 #include "core/base/errors.h"
 #include "core/base/text_list.h"
@@ -83,16 +84,16 @@ Result<std::vector<std::string>> select_addresses(const Settings& settings) {
   return tl::unexpected(status.error());
 }
 
-// Validates `settings`, and provides the memory for `local_count` devices.
-Status prepare_devices(RackChange& change, const Settings& settings, std::uint32_t local_count) {
+// Gives `settings` the options of an existing pool, and provides the memory for `local_count`
+// devices.
+Status prepare_devices(RackChange& change, Settings& settings, std::uint32_t local_count) {
   const RackLayout& rack = change.get_rack();
-  PoolOptions options = settings.pool;
-  options.is_remote = true;
   if (const std::optional<device::SavedPool> pool = find_device_pool(rack)) {
     RACKPOOL_TRY(check_pool_matches(rack, settings, pool->options));
-    options = pool->options;
+    settings.pool = pool->options;
   }
-  RACKPOOL_ASSIGN(file_bytes, compute_pool_file_bytes(options));
+  settings.pool.is_remote = true;
+  RACKPOOL_ASSIGN(file_bytes, compute_pool_file_bytes(settings.pool));
   const std::uint32_t copy_count =
       settings.device_count >= device::kMinReplicatedDeviceCount ? 2 : 1;
   return change.provide_device_memory(file_bytes / settings.device_count * copy_count *
@@ -128,7 +129,7 @@ Status wait_for_pool(const RackLayout& rack, const Process& first_process,
                      const PoolLocation& location) {
   constexpr Duration kCopyTimeout = std::chrono::seconds(60);
   device::DeviceSetStatus status;
-  const auto update_status = [&] { status = device::query_devices(location).value(); };
+  const auto update_status = [&] { status = get_checked(device::query_devices(location)); };
   RACKPOOL_TRY(wait_until_ready(rack, first_process, rack.get_device(0), "the pool", [&] {
     update_status();
     return status.is_available || !status.lost_shards.empty();

@@ -21,7 +21,6 @@
 #include "core/pool/attached_nodes.h"
 #include "core/pool/stored_pool.h"
 #include "services/support/cgroup_limit.h"
-#include "services/support/host_memory.h"
 
 namespace rackpool::rack {
 namespace {
@@ -35,10 +34,6 @@ constexpr std::string_view kSharedMemoryPrefix = "/dev/shm/rackpool-";
 fs::path read_pool_link(const fs::path& rack_directory) {
   std::error_code error;
   return fs::read_symlink(rack_directory / "pool", error);
-}
-
-std::uint64_t get_available_memory_bytes() {
-  return std::min(read_memory_bytes("MemAvailable"), read_cgroup_memory_limit());
 }
 
 Status check_capacity(std::uint64_t required_bytes, std::uint64_t available_bytes,
@@ -136,7 +131,7 @@ fs::path make_shared_memory_path() {
 }
 
 Status check_free_memory(const fs::path& path, std::uint64_t size) {
-  RACKPOOL_TRY(check_capacity(size, get_available_memory_bytes(), "this machine's memory"));
+  RACKPOOL_TRY(check_capacity(size, read_available_memory_bytes(), "this machine's memory"));
   return check_capacity(size, fs::space(path.parent_path()).available, path.parent_path().native());
 }
 

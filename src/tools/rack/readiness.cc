@@ -6,6 +6,7 @@
 #include "core/base/errors.h"
 #include "core/base/units.h"
 #include "core/node/access.h"
+#include "tools/rack/rack_files.h"
 #include "tools/rack/systemd_unit.h"
 #include "tools/rack/teardown.h"
 
@@ -28,8 +29,14 @@ std::string read_last_log_line(const ProcessLayout& layout) {
   return last_line;
 }
 
-// The executor of a stopped pool first reads its whole index, at 80 MB/s or more.
+// The executor of a stopped pool first reads its whole index, at 80 MB/s or more. A device first
+// loads or allocates its memory, at 100 MB/s or more.
 Duration get_start_timeout(const RackLayout& rack) {
+  if (const std::vector<std::uint32_t> device_ids = list_local_devices(rack); !device_ids.empty()) {
+    const auto settings = daemon::load_settings(rack.get_device(device_ids[0]).get_settings_file());
+    return kStartTimeout +
+           std::chrono::seconds(settings ? settings->pool.pool_bytes / 100'000'000 : 0);
+  }
   constexpr Duration kTimePerIndexEntry = std::chrono::nanoseconds(200);
   const Result<PoolOptions> options = load_pool_options(rack.directory / "pool");
   return kStartTimeout + std::chrono::floor<std::chrono::seconds>(

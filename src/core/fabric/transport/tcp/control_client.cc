@@ -7,7 +7,7 @@ namespace rackpool::tcp {
 
 struct ControlClient::State {
   OpenSslOwner<asio::ssl::context> context;
-  std::optional<MessageStream> stream;
+  std::unique_ptr<MessageStream> stream;
 };
 
 ControlClient::ControlClient(std::string address, std::filesystem::path credentials_directory)
@@ -22,9 +22,9 @@ Result<std::vector<std::byte>> ControlClient::call(Bytes request, Duration timeo
     RACKPOOL_ASSIGN(context, create_tls_context(credentials_directory_, TlsRole::node));
     state_->context.reset(context.release());
   }
-  MessageStream& stream =
-      state_->stream ? *state_->stream
-                     : state_->stream.emplace(*state_->context, resolve_endpoint(address_));
+  if (!state_->stream)
+    state_->stream = std::make_unique<MessageStream>(*state_->context, resolve_endpoint(address_));
+  MessageStream& stream = *state_->stream;
   stream.queue_message(MessageKind::control, 0, request);
   const TimePoint deadline = add_saturating(get_system_runtime().get_time(), timeout);
   for (stream.send_queued(); !stream.has_failed(); stream.send_queued()) {
