@@ -47,6 +47,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Values and pages fill more than 80% of the index"
+      - alert: RackPoolTenantNearQuota
+        expr: max by (job) (rackpool_pool_max_quota_usage_ratio) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A tenant uses more than 90% of its quota of bytes or keys"
       - alert: RackPoolWritesRefused
         expr: increase(rackpool_node_refusals_total[5m]) > 0
         labels: {severity: warning}

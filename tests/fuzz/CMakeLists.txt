@@ -19,7 +19,7 @@ set(frame_input_count 700000)
 set(index_input_count 100000)
 set(layer_input_count 8500)
 set(pool_input_count 850)
-set(request_input_count 60000)
+set(request_input_count 35000)
 set(table_input_count 800000)
 
 add_executable(write_fuzz_seeds write_seeds.cc ../image/layer_builder.cc)

@@ -28,6 +28,7 @@ CASES = {
     "RackPoolReclamationBacklog": ("rackpool_pool_pending_reclaim_bytes", "9x30", "11x30"),
     "RackPoolValuesNearCapacity": ("rackpool_pool_value_bytes", "79x30", "81x30"),
     "RackPoolIndexNearCapacity": ('rackpool_pool_index_entries{kind="value"}', "39x30", "41x30"),
+    "RackPoolTenantNearQuota": ("rackpool_pool_max_quota_usage_ratio", "0.89x30", "0.91x30"),
     "RackPoolWritesRefused": ("rackpool_node_refusals_total", "1x30", "0x29 1"),
     "RackPoolImagesRefetched": ("rackpool_image_refetches_total", "0+29x30", "0+31x30"),
     # rackpool_image_pulls_total counts only the pulls that succeeded.
@@ -67,7 +68,8 @@ def run_rule_tests(directory, tests):
 def test_each_alert_fires_only_beyond_its_threshold(make_rack, tmp_path):
     rack = make_rack(1, "32MiB", devices=3, pool_threads=1)
     assert set(re.findall(r"alert: (\w+)", RULE_FILE.read_text())) == {*CASES, "RackPoolHostSilent"}
-    metrics = dict.fromkeys(wait_for_metrics(rack, "rackpool_pool_index_capacity"), 0)
+    metrics = dict.fromkeys(wait_for_metrics(rack, "rackpool_pool_index_capacity")
+                            | wait_for_metrics(rack, "rackpool_pool_max_quota_usage_ratio"), 0)
     run_rule_tests(tmp_path, [{
         "input_series": build_input_series(metrics, BASELINE | {series: values}),
         "promql_expr_test": [{

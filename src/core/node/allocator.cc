@@ -201,15 +201,18 @@ bool Allocator::repeats_refusal(ObjectKind kind, Shortage shortage) {
 }
 
 tl::unexpected<Error> Allocator::refuse_over_quota(std::string_view tenant,
+                                                   std::int64_t own_max_bytes,
                                                    std::uint64_t block_bytes) {
   // In a read section, malloc could wait for a lock that a starved thread holds.
   is_fragmented_ = SpaceEstimate(layout_, table_, runtime_.get_random(), get_thread_arena())
                        .is_fragmented(block_bytes);
   if (!port_.is_attached()) return make_fenced_error(port_);
   return refuse_allocation(
-      block_bytes, concatenate("the pool is full for tenant '", tenant, "', whose quota is ",
-                               layout_.parameters.tenant_quota_percent,
-                               "%, including the unused tails of its segments"));
+      block_bytes,
+      concatenate("the pool is full for tenant '", tenant, "', whose quota is ",
+                  own_max_bytes != 0 ? own_max_bytes : layout_.parameters.tenant_quota_percent,
+                  own_max_bytes != 0 ? " bytes" : "%",
+                  ", including the unused tails of its segments"));
 }
 
 tl::unexpected<Error> Allocator::refuse_allocation(std::uint64_t block_bytes,

@@ -46,6 +46,7 @@ class Allocator {
 
   // Returns the error for values of up to `block_bytes` that exceed the byte quota of `tenant`.
   [[nodiscard]] tl::unexpected<Error> refuse_over_quota(std::string_view tenant,
+                                                        std::int64_t own_max_bytes,
                                                         std::uint64_t block_bytes);
 
   // As Appender::try_append, but fails only with `full` or `fenced`. `wait_duration` sums the waits

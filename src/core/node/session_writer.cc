@@ -97,7 +97,8 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
                           wait_duration)) [[likely]] {
     return {};
   }
-  return allocator_.refuse_over_quota(first.commit.probe.key.tenant, run.max_block_bytes);
+  return allocator_.refuse_over_quota(first.commit.probe.key.tenant, first.account->own_max_bytes,
+                                      run.max_block_bytes);
 }
 
 [[gnu::always_inline]] inline void SessionWriter::complete_value(Publish& publish) {
@@ -225,11 +226,10 @@ Result<std::uint64_t> SessionWriter::add_draft(const Key& key, std::size_t value
   const bool may_wait = !sections_.is_open();
   Duration wait_duration{};
   quota_.begin_writes();
-  const bool is_admitted =
-      quota_.admit_blocks(quota_.get_account(get_tenant_id(layout_, key.tenant)),
-                          {bytes, bytes, may_wait}, wait_duration);
+  TenantAccount& account = quota_.get_account(get_tenant_id(layout_, key.tenant));
+  const bool is_admitted = quota_.admit_blocks(account, {bytes, bytes, may_wait}, wait_duration);
   quota_.end_writes();
-  if (!is_admitted) return allocator_.refuse_over_quota(key.tenant, bytes);
+  if (!is_admitted) return allocator_.refuse_over_quota(key.tenant, account.own_max_bytes, bytes);
   RACKPOOL_TRY(allocator_.add_draft({ObjectKind::value, bytes, may_wait}));
   return bytes;
 }
@@ -569,6 +569,11 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
                       layout_.parameters.index_capacity, ")"));
     case Outcome::over_quota:
       counters_.refused_count.fetch_add(1, std::memory_order_relaxed);
+      if (const std::int64_t key_count = quota_.get_own_max_key_count(); key_count != 0) {
+        return make_error(
+            ErrorCode::full,
+            concatenate("the index is full for this tenant, whose quota is ", key_count, " keys"));
+      }
       return make_error(ErrorCode::full,
                         concatenate("the index is full for this tenant, whose quota is ",
                                     layout_.parameters.tenant_quota_percent, "% or ",

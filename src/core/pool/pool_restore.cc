@@ -104,6 +104,20 @@ Status rebuild_segments(const PoolFile& file, const Layout& layout, const IndexC
   return file.write_words(layout.geometry.get_permission_offset(SegmentId{0}), permissions);
 }
 
+// Returns the table's words, with new counts and the file's own quotas.
+Result<std::vector<std::uint64_t>> rebuild_tenant_table(const PoolFile& file, const Layout& layout,
+                                                        const IndexContents& contents) {
+  std::vector<std::uint64_t> words = contents.tenants.encode_table(layout);
+  std::vector<std::uint64_t> old_words(words.size());
+  RACKPOOL_TRY(file.read_words(layout.tenants, old_words));
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    if (index % kWordsPerLine >= TenantTable::kQuotaOwnerIndex &&
+        tenant_format::decode_count(layout.tenants + index * kWordBytes, old_words[index]))
+      words[index] = old_words[index];
+  }
+  return words;
+}
+
 }  // namespace
 
 Status restore_pool(const std::filesystem::path& path) {
@@ -113,8 +127,9 @@ Status restore_pool(const std::filesystem::path& path) {
   RACKPOOL_TRY(repair_port_words(file, layout));
   RACKPOOL_ASSIGN(contents, repair_index(file, layout));
   RACKPOOL_TRY(rebuild_segments(file, layout, contents));
+  RACKPOOL_ASSIGN(tenant_words, rebuild_tenant_table(file, layout, contents));
   RACKPOOL_TRY(clear_control_words(file, layout));
-  RACKPOOL_TRY(file.write_words(layout.tenants, contents.tenants.encode_table(layout)));
+  RACKPOOL_TRY(file.write_words(layout.tenants, tenant_words));
   RACKPOOL_TRY(reset_epochs(file, layout));
   RACKPOOL_TRY(raise_fencing_tokens(file, layout));
   // The command of a lock that was extended may still be running.

@@ -13,6 +13,18 @@ namespace rackpool {
   return round_up(parameters.index_capacity * 9 * parameters.tenant_quota_percent, 800) / 800;
 }
 
+// Limits of one tenant that replace those of `tenant_quota_percent`. Zero keeps that limit.
+struct OwnQuota {
+  std::int64_t max_bytes = 0;
+  std::int64_t max_key_count = 0;
+
+  [[nodiscard]] std::int64_t get_key_limit(const PoolParameters& parameters) const {
+    return max_key_count != 0 ? max_key_count
+                              : static_cast<std::int64_t>(compute_max_key_count(parameters));
+  }
+  friend bool operator==(const OwnQuota&, const OwnQuota&) = default;
+};
+
 // The quota on bytes. Tails count, so that a tenant whose values pack badly cannot take every
 // segment.
 struct ByteLimit {
@@ -21,17 +33,17 @@ struct ByteLimit {
   std::int64_t max_tail_bytes;
 
   // The exact limit, from a sample of the segments.
-  [[nodiscard]] static ByteLimit from_estimate(const Layout& layout,
-                                               const SpaceEstimate& estimate) {
-    return {compute_quota_bytes(layout, estimate.estimate_pinned_segment_count()),
+  [[nodiscard]] static ByteLimit from_estimate(const Layout& layout, const SpaceEstimate& estimate,
+                                               const OwnQuota& own) {
+    return {compute_quota_bytes(layout, own, estimate.estimate_pinned_segment_count()),
             static_cast<std::int64_t>(estimate.estimate_tail_bytes() +
                                       layout.geometry.get_segment_bytes())};
   }
   // A limit that is no higher than that. Pins take at most half of the segments.
-  [[nodiscard]] static ByteLimit get_lower_bound(const Layout& layout) {
+  [[nodiscard]] static ByteLimit get_lower_bound(const Layout& layout, const OwnQuota& own) {
     const std::uint64_t max_pinned_count =
         layout.parameters.pin_plane_count == 0 ? 0 : layout.geometry.segment_count / 2;
-    return {compute_quota_bytes(layout, max_pinned_count), tenant_format::kMaxCount};
+    return {compute_quota_bytes(layout, own, max_pinned_count), tenant_format::kMaxCount};
   }
 
   // Returns how many bytes a tenant with `usage` may add in blocks that leave `segment_tail_bytes`
@@ -44,16 +56,18 @@ struct ByteLimit {
            std::min({usage.tail_bytes, max_tail_bytes, own_tail_bytes});
   }
 
- private:
   // At least one segment is left for the other tenants.
-  [[nodiscard]] static std::int64_t compute_quota_bytes(const Layout& layout,
+  [[nodiscard]] static std::int64_t compute_quota_bytes(const Layout& layout, const OwnQuota& own,
                                                         std::uint64_t pinned_count) {
     const std::uint64_t total_count = layout.geometry.segment_count;
     const auto count = static_cast<std::int64_t>(total_count - pinned_count);
+    const std::uint64_t percent = own.max_bytes != 0 ? 100 : layout.parameters.tenant_quota_percent;
     const std::int64_t quota_count =
-        std::min(count * static_cast<std::int64_t>(layout.parameters.tenant_quota_percent) / 100,
+        std::min(count * static_cast<std::int64_t>(percent) / 100,
                  count - static_cast<std::int64_t>(count_reserved_segments(total_count)) - 1);
-    return std::max<std::int64_t>(quota_count, 1) << layout.geometry.segment_shift;
+    const std::int64_t bytes = std::max<std::int64_t>(quota_count, 1)
+                               << layout.geometry.segment_shift;
+    return own.max_bytes != 0 ? std::min(bytes, own.max_bytes) : bytes;
   }
 };
 

@@ -75,6 +75,7 @@ bool QuotaWriter::confirm_insert(TenantAccount& account) {
   add_changes(account, {});
   if (std::exchange(confirmed_account_, &account) != &account || changes_ != TenantUsage{})
     accounts_.flush_account(account, std::exchange(changes_, {}));
+  own_max_key_count_ = account.own_max_key_count.load(std::memory_order_relaxed);
   return account.may_insert.load(std::memory_order_relaxed);
 }
 

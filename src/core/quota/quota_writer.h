@@ -48,6 +48,8 @@ class QuotaWriter {
   }
   // Returns whether the tenant may add a key, by a total from this call.
   [[nodiscard]] bool confirm_insert(TenantAccount& account);
+  // The OwnQuota::max_key_count of the account that `confirm_insert` has last seen.
+  [[nodiscard]] std::int64_t get_own_max_key_count() const { return own_max_key_count_; }
   // Counts a commit that has replaced `unlinked` with `linked`. Either may be empty.
   void record_commit(TenantAccount& account, Slot linked, Slot unlinked) {
     constexpr std::uint64_t kOffsetMask = (std::uint64_t{1} << Slot::kClassShift) - 1;
@@ -100,6 +102,7 @@ class QuotaWriter {
   TenantUsage changes_;
   // The account whose total `confirm_insert` has last loaded.
   const TenantAccount* confirmed_account_ = nullptr;
+  std::int64_t own_max_key_count_ = 0;
   std::vector<PendingCharge> pending_charges_;
 };
 

@@ -40,7 +40,6 @@ TenantAccounts::TenantAccounts(const Layout& layout, Runtime& runtime, TenantTab
       segments_(segments),
       sections_(sections),
       on_flush_needed_(std::move(on_flush_needed)),
-      min_limit_(ByteLimit::get_lower_bound(layout)),
       has_limits_(layout.parameters.tenant_quota_percent != 100),
       recount_phase_(table.load_recount_word().get_phase()) {}
 
@@ -49,7 +48,7 @@ std::shared_ptr<TenantAccount> TenantAccounts::get_account(TenantId tenant) {
   if (const auto entry = accounts_.find(tenant); entry != accounts_.end()) return entry->second;
   lock.unlock();
   auto account = std::make_shared<TenantAccount>(tenant);
-  update_budgets(*account, has_limits() ? table_.load_usage(tenant) : TenantUsage{}, min_limit_);
+  update_budgets(*account, has_limits() ? table_.load_tenant(tenant) : TenantTable::Change{});
   lock.lock();
   if (accounts_.size() % kMaxIdleAccountCount == kMaxIdleAccountCount - 1)
     std::erase_if(accounts_, [](const auto& entry) { return entry.second.use_count() == 1; });
@@ -63,10 +62,12 @@ bool TenantAccounts::is_outdated(const TenantAccount& account) const {
                    sections_.get_node_epoch()) > max_lag + 1;
 }
 
-void TenantAccounts::update_budgets(TenantAccount& account, const TenantUsage& total,
-                                    const ByteLimit& limit) {
+void TenantAccounts::update_budgets(TenantAccount& account, const TenantTable::Change& state,
+                                    const std::optional<ByteLimit>& exact_limit) {
+  const TenantUsage& total = state.total;
+  const ByteLimit limit = exact_limit.value_or(ByteLimit::get_lower_bound(layout_, state.quota));
   const auto segment_bytes = static_cast<std::int64_t>(layout_.geometry.get_segment_bytes());
-  const auto max_key_count = static_cast<std::int64_t>(compute_max_key_count(layout_.parameters));
+  const std::int64_t max_key_count = state.quota.get_key_limit(layout_.parameters);
   const auto compute_budget = [this](std::int64_t headroom, std::int64_t max_budget) {
     return has_limits() ? std::clamp<std::int64_t>(headroom / kHeadroomDivisor, 0, max_budget)
                         : tenant_format::kMaxCount;
@@ -84,45 +85,46 @@ void TenantAccounts::update_budgets(TenantAccount& account, const TenantUsage& t
       kRelaxed);
   account.may_insert.store(!has_limits() || total.key_count < max_key_count, kRelaxed);
   account.update_epoch.store(sections_.get_node_epoch(), kRelaxed);
+  account.own_max_bytes.store(state.quota.max_bytes, kRelaxed);
+  account.own_max_key_count.store(state.quota.max_key_count, kRelaxed);
 }
 
-TenantUsage TenantAccounts::add_to_table(TenantId tenant, const TenantUsage& changes) {
+TenantTable::Change TenantAccounts::add_to_table(TenantId tenant, const TenantUsage& changes) {
   TenantTable::Change change{tenant, changes};
   table_.add_usage({&change, 1});
-  return change.total;
+  return change;
 }
 
 void TenantAccounts::flush_account(TenantAccount& account, const TenantUsage& changes) {
-  update_budgets(account, add_to_table(account.tenant, account.take_changes() + changes),
-                 min_limit_);
+  update_budgets(account, add_to_table(account.tenant, account.take_changes() + changes));
 }
 
 TenantAccounts::Decision TenantAccounts::charge_table(TenantAccount& account, std::int64_t bytes,
                                                       std::uint64_t max_block_bytes) {
   const std::uint64_t tail_bytes = layout_.geometry.get_segment_bytes() % max_block_bytes;
-  ByteLimit limit = min_limit_;
+  TenantTable::Change state = add_to_table(account.tenant, account.take_changes());
+  ByteLimit limit = ByteLimit::get_lower_bound(layout_, state.quota);
   bool is_limit_exact = false;
   // `total` includes the charge.
   const auto decide_charge = [&](const TenantUsage& total) {
     if (limit.get_headroom_bytes(layout_, total, tail_bytes) < 0 &&
         !std::exchange(is_limit_exact, true))
       limit = ByteLimit::from_estimate(
-          layout_, {layout_, segments_, runtime_.get_random(), get_thread_arena()});
+          layout_, {layout_, segments_, runtime_.get_random(), get_thread_arena()}, state.quota);
     const std::int64_t headroom_bytes = limit.get_headroom_bytes(layout_, total, tail_bytes);
     if (headroom_bytes >= 0) return Decision::admitted;
     return headroom_bytes + total.pending_bytes >= bytes ? Decision::contended : Decision::refused;
   };
   // A charge that is sure to fail is not added, since it could make another fail meanwhile.
   const TenantUsage charge{.pending_bytes = bytes};
-  TenantUsage total = add_to_table(account.tenant, account.take_changes());
-  Decision decision = decide_charge(total + charge);
+  Decision decision = decide_charge(state.total + charge);
   if (decision == Decision::admitted) {
-    total = add_to_table(account.tenant, charge);
-    decision = decide_charge(total);
+    state = add_to_table(account.tenant, charge);
+    decision = decide_charge(state.total);
     if (decision != Decision::admitted)
-      total = add_to_table(account.tenant, TenantUsage{} - charge);
+      state = add_to_table(account.tenant, TenantUsage{} - charge);
   }
-  update_budgets(account, total, limit);
+  update_budgets(account, state, limit);
   return decision;
 }
 
@@ -175,7 +177,7 @@ void TenantAccounts::flush_accounts() {
   }
   table_.add_usage(changes);
   for (std::size_t index = 0; index < changes.size(); ++index)
-    update_budgets(*flushed_accounts[index], changes[index].total, min_limit_);
+    update_budgets(*flushed_accounts[index], changes[index]);
 
   const RecountWord word = table_.load_recount_word();
   const bool overlaps_recount = std::ranges::any_of(phases, [&](std::uint64_t phase) {

@@ -60,6 +60,9 @@ struct TenantAccount {
   std::atomic<std::int64_t> key_budget{0};
   std::atomic<bool> may_insert{false};
   std::atomic<Epoch> update_epoch{};
+  // Its OwnQuota at that time, for error messages.
+  std::atomic<std::int64_t> own_max_bytes{0};
+  std::atomic<std::int64_t> own_max_key_count{0};
   // The phase of the recount word before the changes that no flush has compared with it yet.
   std::atomic<std::uint64_t> recount_phase{kNoChanges};
   std::array<Stripe, kStripeCount> stripes;
@@ -119,9 +122,10 @@ class TenantAccounts {
  private:
   void merge_phase(TenantAccount& account, std::uint64_t recount_phase);
   void request_flush();
-  // Returns the new total.
-  TenantUsage add_to_table(TenantId tenant, const TenantUsage& changes);
-  void update_budgets(TenantAccount& account, const TenantUsage& total, const ByteLimit& limit);
+  TenantTable::Change add_to_table(TenantId tenant, const TenantUsage& changes);
+  // By default, with the lower bound of the limit.
+  void update_budgets(TenantAccount& account, const TenantTable::Change& state,
+                      const std::optional<ByteLimit>& exact_limit = {});
 
   const Layout& layout_;
   Runtime& runtime_;
@@ -129,7 +133,6 @@ class TenantAccounts {
   SegmentTable& segments_;
   const SectionTable& sections_;
   const std::function<void()> on_flush_needed_;
-  const ByteLimit min_limit_;
   std::atomic<bool> has_limits_;
   std::atomic<bool> is_closed_{false};
   std::atomic<std::uint64_t> recount_phase_;

@@ -27,6 +27,24 @@ TenantTable::Entry decode_entry(PoolOffset offset, const std::uint64_t* words) {
   return entry;
 }
 
+void decode_quota(const std::uint64_t* words, TenantTable::Entry& entry) {
+  const auto decode_word = [&](std::size_t index) {
+    return decode_count(entry.offset + index * kWordBytes, words[index]).value_or(-1);
+  };
+  constexpr std::size_t kIndex = TenantTable::kQuotaOwnerIndex;
+  const std::int64_t owner = decode_word(kIndex);
+  if (owner <= 0) return;
+  const OwnQuota quota{decode_word(kIndex + 1), decode_word(kIndex + 2)};
+  if (std::min(quota.max_bytes, quota.max_key_count) < 0) return;
+  entry.quota_owner = owner;
+  entry.quota = quota;
+}
+
+// It is positive, since an id is odd.
+std::int64_t get_quota_owner(TenantId tenant) {
+  return static_cast<std::int64_t>(to_integer(tenant) % kMaxCount);
+}
+
 // Appends one operation for each field. It is a load if the field's addend is zero.
 void append_additions(PoolOffset entry, const TenantUsage& addend,
                       ArenaVector<WordOperation>& operations) {
@@ -48,8 +66,10 @@ ArenaVector<TenantTable::Entry> TenantTable::load_buckets(std::span<const std::u
   port_.load_word_lines(lines, words);
   ArenaVector<Entry> entries;
   entries.reserve(lines.size());
-  for (const PoolOffset line : lines)
-    entries.push_back(decode_entry(line, &words[entries.size() * kWordsPerLine]));
+  for (const PoolOffset line : lines) {
+    const std::uint64_t* const line_words = &words[entries.size() * kWordsPerLine];
+    decode_quota(line_words, entries.emplace_back(decode_entry(line, line_words)));
+  }
   return entries;
 }
 
@@ -74,12 +94,46 @@ TenantTable::Entry* TenantTable::find_entry(std::span<Entry> bucket, TenantId te
   return found;
 }
 
-TenantUsage TenantTable::load_usage(TenantId tenant) {
+OwnQuota TenantTable::find_quota(std::span<const Entry> bucket, TenantId tenant) {
+  const auto entry = std::ranges::find(bucket, get_quota_owner(tenant), &Entry::quota_owner);
+  return entry != bucket.end() ? entry->quota : OwnQuota{};
+}
+
+// It repeats until a load shows the quota. A reader in between may see the entry's previous limits.
+bool TenantTable::try_store_quota(TenantId tenant, const OwnQuota& quota) {
+  const std::int64_t owner = get_quota_owner(tenant);
+  const std::int64_t new_owner = quota == OwnQuota{} ? 0 : owner;
+  while (port_.is_attached()) {
+    const ArenaVector<Entry> bucket = load_buckets({{get_tenant_bucket(layout_, tenant)}});
+    auto entry = std::ranges::find(bucket, owner, &Entry::quota_owner);
+    if (entry != bucket.end() ? entry->quota == quota && new_owner != 0 : new_owner == 0)
+      return port_.is_attached();
+    if (entry == bucket.end()) entry = std::ranges::find(bucket, 0, &Entry::quota_owner);
+    if (entry == bucket.end()) return false;
+    std::array<std::uint64_t, kWordsPerLine> words{};
+    port_.load_words(entry->offset, words);
+    Entry current{entry->offset};
+    decode_quota(words.data(), current);
+    if (current.quota_owner != entry->quota_owner) continue;
+    const std::array<std::int64_t, 3> counts{new_owner, quota.max_bytes, quota.max_key_count};
+    std::array<WordOperation, counts.size()> changes;
+    for (std::size_t index = 0; index < counts.size(); ++index) {
+      const PoolOffset offset = entry->offset + (kQuotaOwnerIndex + index) * kWordBytes;
+      changes[index] = {index == 0 ? Kind::compare_exchange : Kind::chained_compare_exchange,
+                        offset, encode_count(offset, counts[index]),
+                        words[kQuotaOwnerIndex + index]};
+    }
+    port_.execute(changes);
+  }
+  return false;
+}
+
+TenantTable::Change TenantTable::load_tenant(TenantId tenant) {
   ArenaVector<Entry> bucket = load_buckets({{get_tenant_bucket(layout_, tenant)}});
   RecountNeed need = RecountNeed::none;
   const Entry* const entry = find_entry(bucket, tenant, need);
   request_recount(need);
-  return entry != nullptr ? entry->usage : TenantUsage{};
+  return {tenant, {}, entry != nullptr ? entry->usage : TenantUsage{}, find_quota(bucket, tenant)};
 }
 
 void TenantTable::add_usage(std::span<Change> changes) {
@@ -118,6 +172,7 @@ ArenaVector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* c
         bucket_indexes[get_tenant_bucket(layout_, change->tenant)] * kTenantsPerBucket,
         kTenantsPerBucket);
     Entry* entry = find_entry(bucket, change->tenant, need);
+    change->quota = find_quota(bucket, change->tenant);
     if (change->addend == TenantUsage{}) {
       if (entry != nullptr) change->total = entry->usage;
       continue;
@@ -190,8 +245,11 @@ void TenantTable::reset_entries(std::span<const Entry> entries) {
   }
   port_.execute(operations);
   for (WordOperation& operation : operations) {
+    const bool is_kept =
+        to_integer(operation.offset) % kLineBytes / kWordBytes >= kQuotaOwnerIndex &&
+        decode_count(operation.offset, operation.result);
     operation = {Kind::fetch_add, operation.offset,
-                 get_unused_word(operation.offset) - operation.result};
+                 is_kept ? 0 : get_unused_word(operation.offset) - operation.result};
   }
   port_.execute(operations);
 }

@@ -6,6 +6,8 @@
 // 1. Whoever may have made a count wrong requests a recount.
 // 2. A tenant that finds its bucket full replaces the bucket's smallest entry, and a recount keeps
 //    the largest. Any number of tenants thus works, and only small ones are undercounted.
+// 3. The last words of each entry hold the own quota of any one tenant of its bucket. They are
+//    independent of the entry's counts, and arrive with each load of those.
 #pragma once
 
 #include <span>
@@ -13,7 +15,7 @@
 
 #include "core/fabric/port.h"
 #include "core/layout/tenant_format.h"
-#include "core/quota/tenant_usage.h"
+#include "core/quota/quota_limits.h"
 
 namespace rackpool {
 
@@ -34,6 +36,9 @@ class TenantTable {
     TenantUsage usage;
     // Then `usage` is zero, and `tenant` is `none` unless the id word is intact.
     bool is_damaged = false;
+    // All zero if their words are damaged.
+    std::int64_t quota_owner = 0;
+    OwnQuota quota;
   };
 
   struct Change {
@@ -41,18 +46,28 @@ class TenantTable {
     TenantUsage addend;
     // Set by `add_usage`: the tenant's new total, or only `addend` if its count is lost.
     TenantUsage total;
+    OwnQuota quota;
   };
+
+  // The index of an entry's word with Entry::quota_owner. The two of its OwnQuota follow.
+  static constexpr std::size_t kQuotaOwnerIndex = 1 + TenantUsage::kFields.size();
+  static_assert(kQuotaOwnerIndex + 3 == kWordsPerLine);
 
   TenantTable(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
   // Takes one round trip. A tenant without an intact entry has no usage.
-  [[nodiscard]] TenantUsage load_usage(TenantId tenant);
+  [[nodiscard]] Change load_tenant(TenantId tenant);
+  [[nodiscard]] TenantUsage load_usage(TenantId tenant) { return load_tenant(tenant).total; }
+  // Fails if other tenants' quotas fill the bucket, or the port is detached. The limits are below
+  // tenant_format::kMaxCount.
+  [[nodiscard]] bool try_store_quota(TenantId tenant, const OwnQuota& quota);
+  [[nodiscard]] static OwnQuota find_quota(std::span<const Entry> bucket, TenantId tenant);
   // The tenants are distinct. It takes two round trips unless it loses a race for an entry.
   void add_usage(std::span<Change> changes);
 
   // Returns all entries, bucket by bucket.
   [[nodiscard]] std::vector<Entry> load_entries();
-  // Makes `entries` unused. A concurrent change may remain in them.
+  // Makes `entries` unused, but keeps their intact quotas. A concurrent change may remain in them.
   void reset_entries(std::span<const Entry> entries);
 
   [[nodiscard]] RecountWord load_recount_word() {

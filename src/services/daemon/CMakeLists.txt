@@ -16,7 +16,7 @@ target_include_directories(rackpool_control SYSTEM PRIVATE ${TOMLPLUSPLUS_INCLUD
 
 add_executable(rackpool-node control_server.cc disk_reserve.cc image_handlers.cc image_services.cc
                              main.cc http_server.cc metric_sources.cc metrics.cc
-                             gateway_metrics.cc record_migration.cc value_handlers.cc)
+                             gateway_metrics.cc record_migration.cc tenant_metrics.cc value_handlers.cc)
 target_link_libraries(rackpool-node PRIVATE rackpool_control rackpool_image rackpool_mount
                                             rackpool_container rackpool_gateway rackpool_snapshotter
                                             PkgConfig::prometheus spdlog::spdlog)

@@ -29,6 +29,7 @@
 #include "services/daemon/image_handlers.h"
 #include "services/daemon/metric_sources.h"
 #include "services/daemon/pool_status.h"
+#include "services/daemon/tenant_metrics.h"
 #include "services/daemon/value_handlers.h"
 #include "services/hosts/host_supervisor.h"
 #include "services/mount/fuse/keeper.h"
@@ -322,6 +323,7 @@ class Daemon {
     metrics_.emplace(std::vector<Metrics::Source>{
         std::bind_front(write_core_metrics, std::ref(node_), location_),
         std::bind_front(&Daemon::write_host_metrics, this),
+        std::bind_front(&TenantMetrics::write_metrics, &tenant_metrics_),
         std::bind_front(write_gateway_metrics, gateway_.get()),
         std::bind_front(write_image_metrics, std::cref(image_services_)),
         std::bind_front(write_snapshotter_metrics,
@@ -356,6 +358,7 @@ class Daemon {
   LazyImageServices image_services_;
   std::optional<snapshotter::Server> snapshotter_;
   std::unique_ptr<gateway::Server> gateway_;
+  TenantMetrics tenant_metrics_{node_, settings_.max_metric_tenant_count};
   std::optional<Metrics> metrics_;
   std::unique_ptr<HttpServer> http_server_;
   HandlerTable handlers_;

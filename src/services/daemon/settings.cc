@@ -163,6 +163,7 @@ void add_node_fields(std::vector<SettingField>& fields, Settings& settings) {
                   "Least severe level that is logged (default: info)"},
                  {"metrics.listen", &settings.metrics_address, "--metrics-listen", kScopes,
                   "HOST:PORT of the Prometheus endpoint, or 'off' (default: a free loopback port)"},
+                 {"metrics.max_tenants", &settings.max_metric_tenant_count},
                  {"images.retry_timeout", &settings.image_retry_timeout, "--retry-timeout", kScopes,
                   "How long an image read waits for a registry before EIO (default: 120s)"},
                  {"images.idle_timeout", &settings.mount_idle_timeout},

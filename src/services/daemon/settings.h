@@ -44,6 +44,8 @@ struct Settings {
   std::uint64_t cache_bytes = std::uint64_t{1} << 20;
   LogLevel log_level = LogLevel::info;
   std::string metrics_address = "127.0.0.1:0";
+  // Zero by default, because the metrics endpoint has no authentication and would show their names.
+  std::uint32_t max_metric_tenant_count = 0;
 
   Duration image_retry_timeout = std::chrono::seconds(120);
   Duration mount_idle_timeout = std::chrono::hours(24);
