@@ -10,6 +10,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [One interface to the fabric](decisions/fabric-interface.md)
 - [Revocation and liveness on the mapped file](decisions/mapped-revocation.md)
 - [One executor for every back end](decisions/one-executor.md)
+- [Replicated shards](decisions/replicated-shards.md)
 - [One request for a put, and a pipelined executor](decisions/one-request-puts.md)
 - [The private cache](decisions/private-cache.md)
 - [Over TCP, successful reads called `malloc`](decisions/tcp-read-sections.md)
