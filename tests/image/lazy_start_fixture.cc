@@ -52,7 +52,7 @@ struct LoadedLayer {
     };
     const Status status = load_layer(
         {.blob = {layer.digest, layer.blob.size()},
-         .stream_blob = [&](const auto& sink, auto) { return sink(to_bytes(layer.blob)); },
+         .stream_blob = [&](const auto& sink, const auto&) { return sink(to_bytes(layer.blob)); },
          .store_page = store_page,
          .table_descriptor = file.get(),
          .checkpoint_interval_bytes = kIndexCheckpointIntervalBytes},

@@ -82,6 +82,7 @@ TEST_F(LazyStartTest, NodesThatStartTogetherDownloadEachBlobOnce) {
   start_rack(kNodeCount);
   const auto reference = push_app();
   std::vector<std::future<Status>> starts;
+  starts.reserve(kNodeCount);
   for (std::size_t index = 0; index < kNodeCount; ++index) {
     starts.push_back(std::async(std::launch::async, [&, index]() -> Status {
       RACKPOOL_ASSIGN(chain, start_image(index, reference));

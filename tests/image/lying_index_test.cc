@@ -15,6 +15,7 @@ class LyingIndexTest : public LazyStartFixture {
   // All such layers have the same metadata, and blobs of about the same size.
   static TestLayer make_files(std::uint64_t seed, std::uint64_t second_file_seed) {
     std::vector<TarEntry> entries;
+    entries.reserve(8);
     for (std::uint64_t index = 0; index < 8; ++index) {
       entries.push_back(
           make_file(concatenate("file", index),

@@ -176,5 +176,6 @@ def test_image_volume_waits_for_the_verification(cluster, images):
                              "command": SLEEP, "mounts": mounts})
     images.restore_layer()
     wait_until(lambda: get_index_count(cluster.rack, "confirmed") == 1, TIMEOUT_S)
+    pod = containerd.run_pod("team-alice")
     assert containerd.run_container(pod, base_id, ["sha256sum", "/image/volume/other"],
                                     mounts=mounts)[:64] == OTHER_OUTPUT[:64]

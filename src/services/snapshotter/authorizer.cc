@@ -30,7 +30,7 @@ registry::Digest get_pool_chain_id(const LowerLayers& layers) {
 std::optional<mount::TreeKey> find_provisional_tree(
     const image::ImageRecord& record, const LowerLayers& layers,
     const std::optional<mount::TreeKey>& mounted_tree) {
-  const mount::TreeKey tree{record.tenant, image::get_chain_id(record.layers)};
+  mount::TreeKey tree{record.tenant, image::get_chain_id(record.layers)};
   if (!layers.local_paths.empty() || record.get_claimed_chain_id() != get_pool_chain_id(layers) ||
       mounted_tree.value_or(tree) != tree) {
     return std::nullopt;

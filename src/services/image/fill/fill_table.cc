@@ -41,9 +41,10 @@ Result<std::shared_ptr<const void>> FillTable::plan_layers(ImageRecord& record, 
                                                            const std::stop_token& stop_token) {
   if (!context_.options.signer_keys.has_key_for(record.reference.repository)) return nullptr;
   std::vector<std::string> rebuilt_names;
+  rebuilt_names.reserve(record.layers.size());
   for (const ImageLayer& layer : record.layers)
     rebuilt_names.push_back(make_rebuilt_table_name(record, layer));
-  const auto result = std::make_shared<std::pair<std::shared_ptr<const void>, Plan>>(
+  auto result = std::make_shared<std::pair<std::shared_ptr<const void>, Plan>>(
       context_.tables.hold_tables(rebuilt_names, record.tenant), Plan());
 
   RACKPOOL_ASSIGN(absent_indexes, find_absent_layers(context_, record, is_for_start, stop_token));

@@ -87,6 +87,7 @@ class IndexOpener {
     };
     const auto read_from_pool = [&]() -> Result<bool> {
       std::vector<Lookup> lookups;
+      lookups.reserve(page_names.size());
       for (const std::string& page_name : page_names)
         lookups.push_back({make_shared_key(page_name), get_page(lookups.size())});
       RACKPOOL_TRY(context_.pool.look_up_pages(lookups, page_cache::PageAccess::probe));

@@ -145,8 +145,8 @@ Status PageFetcher::store_page(PageId page, bool is_repeated, Bytes bytes) {
 void PageFetcher::protect_page(const PageRecord& page) {
   if (DigestHash()(page.digest) % kProtectionSamplePeriod != 0) return;
   const std::uint64_t quota_bytes = context_.get_protected_quota_bytes();
-  if (quota_bytes != 0 && (protected_bytes_ += page.size * kProtectionSamplePeriod) > quota_bytes)
-    return;
+  const std::uint64_t total_bytes = protected_bytes_ += page.size;
+  if (quota_bytes != 0 && total_bytes * kProtectionSamplePeriod > quota_bytes) return;
   std::ignore = context_.pool.protect_pages(std::array{make_content_key(page.digest)},
                                             context_.options.protection_interval, use_age_);
 }
@@ -389,7 +389,7 @@ Status PageFetcher::fetch_run(const PageRun& run, const FetchControl& control) {
     return fetch_range(blob, range, spool_and_forward, control);
   };
   MemoryBudget::Charge charge(context_.refetch_memory_budget, record_->tenant);
-  const Status status = reader.read_pages(
+  Status status = reader.read_pages(
       {run.range, run.blob_end, get_window}, fetch_blob_range,
       [&](std::uint32_t page_index, Bytes page) {
         return store_page({run.layer_index, page_index}, run.is_repeated, page);
