@@ -1,10 +1,10 @@
 """Images with start indexes, whose verification a test holds back by hiding their layer."""
 
-import subprocess
-
 from container_fixtures import compute_sha256, generate_bytes
 from containerd_fixtures import BASE_LAYER
 from image_builder import build_image, build_layer
+from registry_fixtures import PUSHING_USER
+from start_index_fixtures import create_key_pair
 
 # The start pack has /packed, and none of /volume/other.
 HASH_PACKED = ["sha256sum", "/packed"]
@@ -20,32 +20,23 @@ def get_index_count(rack, outcome, node=0):
     return rack.get_metrics(node)[f'rackpool_image_start_indexes_total{{outcome="{outcome}"}}']
 
 
-def write_signing_key(directory):
-    """Returns the paths of a private key and of its public key."""
-    private_key, public_key = directory / "signer.key", directory / "signer.pub"
-    subprocess.run(["openssl", "genpkey", "-algorithm", "ed25519", "-out", private_key], check=True)
-    subprocess.run(["openssl", "pkey", "-in", private_key, "-pubout", "-out", public_key],
-                   check=True)
-    return private_key, public_key
-
-
 class IndexedImages:
     """Pushes images of BASE_LAYER and DATA_LAYER to the registry of a Cluster."""
 
     def __init__(self, cluster):
         self.cluster, self.registry = cluster, cluster.registry
-        self.private_key, public_key = write_signing_key(cluster.directory)
-        self.settings = f'[images.signer_keys]\n"{self.registry.host}" = "{public_key}"\n'
+        self.keys = create_key_pair(cluster.directory)
+        self.settings = self.keys.format_settings(self.registry.host)
         self.blob_path = self.registry.get_blob_path(DATA_LAYER.digest)
-        self.registry.users["builder"] = "builder-password"
-        cluster.permissions["builder"] = ["app", "private", "bob"]
+        self.registry.users[PUSHING_USER] = "builder-password"
+        cluster.permissions[PUSHING_USER] = ["app", "private", "bob"]
 
     def push_image(self, repository, **config):
         """Also pools BASE_LAYER, so that a start depends on no recording of the programs."""
         reference = self.registry.push_image(repository,
                                              build_image([BASE_LAYER, DATA_LAYER], config))
-        auth_file = self.registry.write_auth_file("builder")
-        self.cluster.rack.run_command("optimize", reference, "--signing-key", self.private_key,
+        auth_file = self.registry.write_auth_file(PUSHING_USER)
+        self.cluster.rack.run_command("optimize", reference, "--signing-key", self.keys.private_file,
                                       "--auth-file", auth_file, "--", *HASH_PACKED)
         base = self.registry.push_image(f"{repository}:base", build_image([BASE_LAYER]))
         self.cluster.rack.run_command("pull", base, "--auth-file", auth_file, tenant="builder")
