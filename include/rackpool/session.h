@@ -237,7 +237,8 @@ class Session {
   // completion is collected, and is saved from then on; until then a read may or may not see it.
   // Puts to one key take effect in order, and any other write of this session, and its destructor,
   // first finish all pending puts. It blocks only while it finishes earlier puts to bound its
-  // buffers, or as `put` does on a full pool.
+  // buffers, or as `put` does on a full pool. Puts that run out of memory complete with
+  // `outcome_unknown`.
   void put_async(const Write& write, std::uint64_t tag = 0);
   // Advances the pending puts, moves the oldest completions to `completions` in the order of
   // submission, and returns their number. A put may not start before this call or the next one.

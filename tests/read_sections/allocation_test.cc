@@ -295,6 +295,23 @@ TEST_P(AllocationTest, CInterface) {
   rackpool_leave(node);
 }
 
+TEST_P(AllocationTest, AsynchronousPutThatRunsOutOfMemoryCompletesOnce) {
+  Session session = get_or_throw(node_->open_session());
+  ASSERT_THAT(session.check_attached(), IsOk());
+  std::array<PutCompletion, 2> completions;
+  session.put_async({{"t", "key"}, to_bytes("value")}, 2);
+  // The session's first batch allocates its scratch.
+  failure_countdown = 1;
+  ASSERT_EQ(session.wait_for_completions(completions), 1);
+  EXPECT_EQ(std::exchange(failure_countdown, 0), 0);
+  EXPECT_TRUE(has_error(completions[0].result, ErrorCode::outcome_unknown));
+
+  session.put_async({{"t", "key"}, to_bytes("value")}, 3);
+  ASSERT_EQ(session.wait_for_completions(completions), 1);
+  EXPECT_EQ(completions[0].tag, 3);
+  EXPECT_THAT(completions[0].result, IsOk());
+}
+
 INSTANTIATE_TEST_SUITE_P(Ports, AllocationTest,
                          testing::Values("direct", "linked", "tcp", "native"),
                          [](const auto& info) { return info.param; });

@@ -22,8 +22,10 @@ void PutQueue::submit_put(const Write& write, std::uint64_t tag) {
   if (writes_.size() == kMaxGroupSize || bytes_.size() + size > kMaxGroupBytes) finish_puts();
   writes_.reserve(kMaxGroupSize);
   bytes_.reserve(kMaxGroupBytes);
+  // Nothing throws once the put has a completion.
+  Write submitted = write;
   completions_.push_back({tag});
-  Write& copy = writes_.emplace_back(write);
+  Write& copy = writes_.emplace_back(std::move(submitted));
   // Copying a large value would cost more than the round trips that it could share.
   if (size > kMaxGroupBytes) return perform_writes();
   copy.key = {copy_bytes(write.key.tenant), copy_bytes(write.key.name)};
@@ -35,7 +37,12 @@ void PutQueue::perform_writes() {
   if (origin_.is_inherited()) {
     for (Write& write : writes_) write.result = ProcessOrigin::make_inherited_error();
   } else {
-    static_cast<void>(writer_.put_batch(writes_));
+    try {
+      static_cast<void>(writer_.put_batch(writes_));
+    } catch (const std::bad_alloc&) {
+      // A second attempt could repeat a put, or read a large value that its caller has freed.
+      for (Write& write : writes_) write.result = make_error(ErrorCode::outcome_unknown);
+    }
   }
   auto completion = completions_.end() - std::ssize(writes_);
   for (Write& write : writes_) completion++->result = std::move(write.result);
