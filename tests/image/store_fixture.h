@@ -95,7 +95,7 @@ class StoreFixture : public ::testing::Test {
 
   const TemporaryDirectory temporary_directory_;
   const std::filesystem::path directory_ = temporary_directory_.get_path();
-  StoreOptions options_{.checkpoint_interval_bytes = 1 << 20};
+  StoreOptions options_{.replaces_slow_loader = false, .checkpoint_interval_bytes = 1 << 20};
   std::uint64_t lock_capacity_ = 0;
   TestRegistry registry_;
   registry::Client client_{{.certificates_directory = {},

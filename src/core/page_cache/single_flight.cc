@@ -108,7 +108,7 @@ struct detail::LoadWaiterState {
     const LockEntry& entry = attempt.entry;
     const Incarnation incarnation = member.port.get_incarnation();
     if (std::exchange(own_incarnation, incarnation) != incarnation) watch.reset();
-    if (watch && watch->entry == entry && watch->is_holder_slow) {
+    if (watch && watch->entry == entry && watch->is_holder_slow && replaces_slow_loader) {
       RACKPOOL_EVENT(slow_loader_found);
       return true;
     }
@@ -146,6 +146,7 @@ struct detail::LoadWaiterState {
 
   Key key;
   Duration stall_timeout{};
+  bool replaces_slow_loader = true;
   // The holder's entry and report count, and when either was last seen to change.
   std::pair<LockEntry, std::uint16_t> progress;
   TimePoint progress_time;
@@ -171,7 +172,7 @@ Duration LoadLockWaiter::get_stall_duration() const { return state_->stall_durat
 namespace page_cache {
 
 Status run_single_flight(const SessionRunner& run_in_session, const SingleFlight& flight) {
-  detail::LoadWaiterState waiter{flight.key, flight.stall_timeout};
+  detail::LoadWaiterState waiter{flight.key, flight.stall_timeout, flight.replaces_slow_loader};
   std::optional<LoadLock> lock;
   Runtime* runtime = nullptr;
   const auto try_acquire = [&](Session& session) {

@@ -25,6 +25,8 @@ struct SingleFlight {
   // Called after a poll that finds a new progress report of the same holder. Unlike for
   // `stall_duration`, an acquisition of the lock does not count. Optional.
   std::function<void()> on_holder_progress;
+  // Whether a load that makes progress is taken over if this node would be much faster.
+  bool replaces_slow_loader = true;
 };
 
 // Runs `load` under the load lock of `key`, unless `is_loaded` returns true first. It holds no

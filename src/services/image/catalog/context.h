@@ -17,7 +17,7 @@ struct Context {
   Context(Node& node, registry::Client& registry_client, StoreOptions store_options)
       : options(std::move(store_options)),
         client(registry_client),
-        pool(node, stop_source.get_token()),
+        pool(node, stop_source.get_token(), options.replaces_slow_loader),
         tables(pool, options.directory / "tables", options.table_budget_bytes),
         catalog(options.directory, client, *options.clock) {}
 

@@ -34,6 +34,9 @@ struct StoreOptions {
   Clock* refetch_clock = &get_system_clock();
   // How long another node's load may make no progress before this node takes it over.
   Duration stall_timeout = std::chrono::seconds(10);
+  // Whether this node also takes over a load that makes progress, if it would be much faster. Tests
+  // that count downloads turn it off, because on busy cores any node can be the slower one.
+  bool replaces_slow_loader = true;
   // How often the pages of open chains are protected from eviction. The store's background work
   // runs ten times as often.
   Duration protection_interval = std::chrono::seconds(10);

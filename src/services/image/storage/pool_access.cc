@@ -255,7 +255,8 @@ Status PoolAccess::run_single_flight(const SingleFlight& flight) {
        .stall_timeout = flight.stall_timeout,
        .on_wait = begin_poll,
        .has_partial_results = flight.has_partial_results,
-       .on_holder_progress = flight.on_holder_progress});
+       .on_holder_progress = flight.on_holder_progress,
+       .replaces_slow_loader = replaces_slow_loader_});
   if (has_pool) return status;
   RACKPOOL_ASSIGN(is_loaded, flight.is_loaded());
   return is_loaded ? Status{} : flight.load([] {});

@@ -75,8 +75,11 @@ class PoolAccess {
  public:
   using Operation = std::function<Status(Session&)>;
 
-  PoolAccess(Node& node, std::stop_token stop_token)
-      : node_(node), stop_token_(std::move(stop_token)) {}
+  // `replaces_slow_loader` is as in StoreOptions.
+  PoolAccess(Node& node, std::stop_token stop_token, bool replaces_slow_loader = true)
+      : node_(node),
+        stop_token_(std::move(stop_token)),
+        replaces_slow_loader_(replaces_slow_loader) {}
 
   // From now on, a silent link may block the calling thread's operations for a whole lease.
   static void mark_background_thread();
@@ -140,6 +143,7 @@ class PoolAccess {
 
   Node& node_;
   const std::stop_token stop_token_;
+  const bool replaces_slow_loader_;
   page_cache::LinkWatchdog watchdog_{node_};
   mutable std::mutex mutex_;
   std::vector<Session> idle_sessions_;
