@@ -36,8 +36,8 @@ class IndexedImages:
         reference = self.registry.push_image(repository,
                                              build_image([BASE_LAYER, DATA_LAYER], config))
         auth_file = self.registry.write_auth_file(PUSHING_USER)
-        self.cluster.rack.run_command("optimize", reference, "--signing-key", self.keys.private_file,
-                                      "--auth-file", auth_file, "--", *HASH_PACKED)
+        self.cluster.rack.run_command("optimize", reference, "--", *HASH_PACKED,
+                                      signing_key=self.keys.private_file, auth_file=auth_file)
         base = self.registry.push_image(f"{repository}:base", build_image([BASE_LAYER]))
         self.cluster.rack.run_command("pull", base, "--auth-file", auth_file, tenant="builder")
         return reference
