@@ -47,5 +47,14 @@ The timekeeper scans the index at a tenth of a core, and without pauses while it
 counts a backlog, and the other nodes take parts from the same cursor. Between passes it waits for the earliest expiry that
 it saw, for a signal from a writer, or for 60 s.
 
+Measured once with 2M keys of 64 bytes on `file`, on a loaded machine:
+
+| Work | Without expiry | With |
+|---|---|---|
+| A lookup in a batch of 32; alone (three runs) | 82 to 92 ns; 512 to 520 ns | 87 to 105 ns; 577 to 664 ns |
+| One node erases 2.09M unread values that expire at once | | 1.5 s |
+
+The index was full before that. Afterwards a scan took 20 ms and a batched miss 53 ns, against 19 ms and 55 ns in the new pool.
+
 An expiry bound for each segment would let the scan skip most values, but costs writers an atomic operation, and the cleaner
 would have to carry it. It was not built.

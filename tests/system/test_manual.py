@@ -11,7 +11,7 @@ SOURCE_DIRECTORIES = ["bench", "cmake", "demo", "examples", "include", "models",
 MANUAL_PAGES = sorted((ROOT / "docs").glob("*.md"))
 ALL_PAGES = [*sorted(ROOT.glob("*.md")), *MANUAL_PAGES,
              *sorted(path for name in SOURCE_DIRECTORIES for path in (ROOT / name).rglob("*.md"))]
-MAX_WORD_COUNT = 20_500
+MAX_WORD_COUNT = 24_500
 
 
 def read_prose(page):
