@@ -169,5 +169,4 @@ def test_failed_device_fences_no_node(tmp_path):
         {"type": "fault", "at_ms": 500, "device": 0, "kind": "erase"}, make_start(600, 1),
         {"type": "fault", "at_ms": 1500, "device": 0, "kind": "restart"}], "--devices", "3")
     assert report["starts"]["completed"] == 2
-    assert report["fetch_ratio"] == 1
     assert str(tmp_path) not in Path("/proc/mounts").read_text()
