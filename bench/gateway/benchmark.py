@@ -159,7 +159,7 @@ def main() -> None:
     parser.add_argument("--match", default="", help="only the scenarios with this text")
     arguments = parser.parse_args()
     arguments.keys, arguments.seconds, arguments.repeats = (
-        (10**5, 0.3, 1) if arguments.quick else (10**6, 1, 3))
+        (10**5, 0.3, 1) if arguments.quick else (10**6, 0.7, 3))
     with tempfile.TemporaryDirectory() as name, ExitStack() as stack:
         directory = Path(name)
         servers = [stack.enter_context(context) for context in (

@@ -98,7 +98,7 @@ void fill_keys(const Options& options) {
 }
 
 std::vector<Pipeline> draw_pipelines(const Options& options, std::uint64_t seed) {
-  constexpr std::size_t kCommandCount = 1 << 18;
+  constexpr std::size_t kCommandCount = 1 << 17;
   const ZipfSampler keys(options.key_count, 0.99);
   Random random(seed);
   std::vector<Pipeline> pipelines(kCommandCount / options.depth);

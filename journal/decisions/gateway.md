@@ -20,6 +20,11 @@ flag first, on any node.
 Inserts place their tentative slots first, which nobody sees, and join the chain with their last step. A repeated key expects the word of
 its previous write, so `redis-benchmark`'s single key takes one batch too.
 
+No chain spans two shards. At first the whole batch of all connections then took a round trip for each change of shard, in one read section,
+which a slow link could have turned into a fence. Waves with one commit of each connection, within the section's budget, raised
+`redis-benchmark -P 16` on three devices from 16,000 to 24,000 `SET`s a second, in one run each on a busy machine. A single connection still
+needs a round trip for each `SET` there: about 5,000 a second, against 200,000 with one device over TCP.
+
 `GET`s are looked up twice. Keys with an unchanged version were all current between the passes. The first pass also gives the sizes, so
 the second copies each value straight into its reply, and no buffer has to be guessed. Comparing only the slot words again would be
 cheaper, but lookups take 16% of the time at depth 16, and the system calls 66%.
@@ -61,3 +66,18 @@ The roofline is the kernel's. On the virtual machine of the measurements, with o
 
 A write also needs the executor, which polls on a core of its own while any node writes. One gateway thread and the executor take turns,
 so a quarter of the thread's time is spent waiting. `bench/gateway/benchmark.py` reports rates with and without that core.
+
+Medians of three alternating runs, in millions of commands for each second of processor time, with 48 connections, one gateway thread and
+1,000,000 Zipf keys. The machine's 32 cores had a load of about 60, so only the ratios mean much.
+
+| Load | Node | Node and executor | Redis 7.0.15 | Valkey 9.1.0 |
+|---|---|---|---|---|
+| `GET`, depth 1 | 0.089 | 0.082 | 0.081 | 0.095 |
+| `SET`, depth 1 | 0.076 | 0.066 | 0.081 | 0.090 |
+| `GET`, depth 16 | 0.96 | 0.90 | 0.52 | 0.84 |
+| `SET`, depth 16 | 0.74 | 0.48 | 0.42 | 0.59 |
+| `GET`, depth 128 | 3.40 | 3.15 | 0.74 | 1.40 |
+| `SET`, depth 128 | 1.50 | 0.88 | 0.65 | 1.09 |
+
+Twice both peers is reached only for `GET` at depth 128. For `SET`, the next gain would be to prepare one group while the executor commits
+the previous one, which the library cannot do yet.

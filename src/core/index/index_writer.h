@@ -145,6 +145,7 @@ class IndexWriter {
     // Of its final compare-exchange, if it `is_ready` for that.
     PoolOffset offset;
     std::uint64_t expected;
+    std::size_t wave;
     bool is_ready;
     // Whether the slot may hold its tentative word.
     bool is_tentative;
@@ -174,10 +175,11 @@ class IndexWriter {
   // Loads and plans `commits`, and counts the atomic versions that they replace.
   void plan_batch(std::span<Commit* const> commits, bool may_abort);
   // The stages of `try_commit_in_order`. The first fills `steps_` and `first_commits_`, and the
-  // second places the tentative slots.
+  // second places the tentative slots. The third returns the number of waves.
   void link_repeated_keys(std::span<Commit* const> commits);
   void prepare_steps(Appender& appender);
-  void execute_steps();
+  [[nodiscard]] std::size_t assign_waves();
+  void execute_wave(std::size_t wave);
 
   Commit::Outcome get_lost_race_outcome(const Attempt& attempt, Slot winner);
   // Completes the inserts in `attempts_`, whose tentative slots are written.

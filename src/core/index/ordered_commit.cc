@@ -4,6 +4,9 @@
 // each commit's final compare-exchange, chained to that of the commit that it follows. Whatever
 // fails or is skipped keeps the outcome `retry`. None is `superseded`, which would order it before
 // a write that may have preceded the commit that it follows.
+//
+// No chain spans two shards. On several devices, the commits therefore run in waves of one round
+// trip, each of which has the next commit of every sequence.
 
 #include "core/index/index_writer.h"
 
@@ -57,29 +60,48 @@ void IndexWriter::prepare_steps(Appender& appender) {
   }
 }
 
-void IndexWriter::execute_steps() {
-  operations_.clear();
-  bool is_previous_ready = true;
-  for (Step& step : steps_) {
+std::size_t IndexWriter::assign_waves() {
+  const std::size_t wave_distance = port_.has_shards() ? 1 : 0;
+  std::size_t wave_count = 0;
+  for (std::size_t index = 0; index < steps_.size(); ++index) {
+    Step& step = steps_[index];
     Commit& commit = *step.commit;
     if (const Step* const previous = step.previous) {
       step.offset = previous->offset;
       step.expected = previous->commit->object.get_word();
       step.is_ready = previous->is_ready && !commit.expected;
+      step.wave = previous->wave;
     }
-    // A refusal is valid only after the commit that it follows.
-    if (commit.follows_previous) commit.outcome = Outcome::retry;
-    step.is_ready &= is_previous_ready || !commit.follows_previous;
-    is_previous_ready = step.is_ready;
+    if (commit.follows_previous) {
+      // A refusal is valid only after the commit that it follows.
+      commit.outcome = Outcome::retry;
+      step.is_ready &= steps_[index - 1].is_ready;
+      step.wave = std::max(step.wave, steps_[index - 1].wave + wave_distance);
+    }
+    if (step.is_ready) wave_count = std::max(wave_count, step.wave + 1);
+  }
+  return wave_count;
+}
+
+void IndexWriter::execute_wave(std::size_t wave) {
+  const bool has_shards = port_.has_shards();
+  operations_.clear();
+  for (std::size_t index = 0; index < steps_.size(); ++index) {
+    Step& step = steps_[index];
+    if (step.wave != wave) continue;
+    const bool follows_previous = step.commit->follows_previous;
+    if (has_shards && follows_previous)
+      step.is_ready &= steps_[index - 1].commit->outcome == Outcome::committed;
     if (!step.is_ready) continue;
     operations_.push_back(
-        {commit.follows_previous ? Kind::chained_compare_exchange : Kind::compare_exchange,
-         step.offset, commit.object.get_word(), step.expected});
+        {follows_previous && !has_shards ? Kind::chained_compare_exchange : Kind::compare_exchange,
+         step.offset, step.commit->object.get_word(), step.expected});
   }
-  port_.execute(operations_);
+  if (operations_.empty()) return;
+  has_shards ? port_.execute_unordered(operations_) : port_.execute(operations_);
   auto operation = operations_.begin();
   for (Step& step : steps_) {
-    if (!step.is_ready) continue;
+    if (step.wave != wave || !step.is_ready) continue;
     const std::uint64_t result = operation++->result;
     if (result == kAllOnes) step.commit->outcome = Outcome::unknown;
     if (result != step.expected) continue;
@@ -93,7 +115,10 @@ void IndexWriter::try_commit_in_order(std::span<Commit* const> commits, Appender
   plan_batch(first_commits_, /*may_abort=*/false);
   prepare_steps(appender);
   appender.send_deferred_lines();
-  execute_steps();
+  const std::size_t wave_count = assign_waves();
+  if (wave_count > 1) budget_.start_timer();
+  for (std::size_t wave = 0; wave < wave_count && (wave == 0 || !budget_.is_exhausted()); ++wave)
+    execute_wave(wave);
   operations_.clear();
   for (const Step& step : steps_) {
     if (!step.is_tentative) continue;

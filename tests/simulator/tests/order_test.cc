@@ -18,6 +18,7 @@ struct Features {
   bool orders_writes = true;
   bool reads_snapshots = true;
   bool checks_reads = true;
+  bool has_devices = false;
 };
 
 // The number in each of kKeys, which is 0 for an absent key, and its version.
@@ -45,19 +46,22 @@ using Writer = Status (*)(Session&, const Features&, std::size_t node_index, std
 using Checker = bool (*)(const Counters&);
 
 RunResult run_scenario(std::uint64_t seed, const Features& features, Writer write, Checker check) {
-  const Configuration configuration{.seed = seed,
-                                    .pool = {.pool_bytes = 64 * 4096,
-                                             .node_count = 3,
-                                             .index_capacity = 64,
-                                             .segment_bytes = 4096},
-                                    .cache_bytes = 1024,
-                                    .schedule = {.round_trip = 20us, .slow_step_percent = 20}};
+  const Configuration configuration{
+      .seed = seed,
+      .pool = {.pool_bytes = 64 * 4096,
+               .node_count = 3,
+               .index_capacity = 64,
+               .segment_bytes = 4096},
+      .cache_bytes = 1024,
+      .links = {.is_remote = features.has_devices},
+      .schedule = {.round_trip = 20us, .slow_step_percent = 20},
+      .device_count = features.has_devices ? 4 : Configuration().device_count};
   return run_script(configuration, nullptr, [&](World& world) {
     int running_count = 2;
     const auto run_node = [&](Node& node) -> Status {
       RACKPOOL_ASSIGN(session, node.open_session());
       const std::size_t node_index = to_integer(node.get_id());
-      world.scheduler.sleep_for(200ms - world.scheduler.get_time());
+      world.scheduler.sleep_for(200ms - world.scheduler.get_time() % 200ms);
       for (std::uint64_t round = 1; node_index < 2 && round <= kRoundCount; ++round)
         RACKPOOL_TRY(write(session, features, node_index, round));
       running_count -= node_index < 2 ? 1 : 0;
@@ -155,6 +159,14 @@ TEST(OrderTest, SnapshotsSeeOrderedWritesInOrder) {
     EXPECT_THAT(list_violations(features, raise_in_order, is_prefix_raised),
                 testing::Contains(kViolation));
   }
+}
+
+TEST(OrderTest, WritesStayInOrderAcrossShards) {
+  EXPECT_THAT(list_violations({.has_devices = true}, raise_in_order, is_prefix_raised),
+              testing::IsEmpty());
+  EXPECT_THAT(list_violations({.orders_writes = false, .has_devices = true}, raise_in_order,
+                              is_prefix_raised),
+              testing::Contains(kViolation));
 }
 
 TEST(OrderTest, ChecksPreventWriteSkew) {
