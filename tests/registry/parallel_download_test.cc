@@ -44,6 +44,12 @@ class ParallelDownloadTest : public ClientFixture {
     return {};
   }
 
+  std::future<Status> start_download(const MockServer& server) {
+    // The first call constructs the client, which both threads use.
+    get_client();
+    return std::async(std::launch::async, [&] { return stream_blob(server); });
+  }
+
   std::uint64_t get_received_bytes() { return get_client().get_counters().blob_bytes; }
 
   ManualClock clock_;
@@ -135,7 +141,7 @@ TEST_F(ParallelDownloadTest, RateLimitEndsTheParallelRequestsAndItsDelayIsObeyed
                ? serve_blob(request, blob_)
                : MockResponse{429, "", {"Retry-After: 3"}};
   });
-  auto result = std::async(std::launch::async, [&] { return stream_blob(server); });
+  auto result = start_download(server);
   EXPECT_TRUE(clock_.wait_for_waiters());
   EXPECT_EQ(server.list_requests().size(), 1 + kMaxPartCount);
   clock_.advance_time(3s);
@@ -174,7 +180,7 @@ TEST_F(ParallelDownloadTest, ReplacesAStalledPartBeforeTheStallTimeout) {
     }
     return response;
   });
-  auto result = std::async(std::launch::async, [&] { return stream_blob(server); });
+  auto result = start_download(server);
   EXPECT_TRUE(wait_until([&] { return get_received_bytes() == 5 * kPartBytes + 5'000; }));
   while (result.wait_for(10ms) != std::future_status::ready) clock_.advance_time(1s);
   EXPECT_THAT(result.get(), IsOk());
