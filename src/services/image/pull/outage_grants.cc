@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "core/base/checked_optional.h"
 #include "services/image/storage/document_cache.h"
 
 namespace rackpool::image {
@@ -196,9 +197,10 @@ Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& 
       registry::Reference granted = reference;
       if (!granted.digest)
         granted.digest =
-            registry::ContentDigest::parse(current.grant->get_root_digest()).value_or(Digest());
+            registry::ContentDigest::parse(get_checked(current.grant).get_root_digest())
+                .value_or(Digest());
       if (auto stored = context_.client.resolve_documents(
-              granted, pages.read_documents(*current.grant), request.tenant)) {
+              granted, pages.read_documents(get_checked(current.grant)), request.tenant)) {
         spdlog::warn("tenant {:?} gets {} by its last authorisation: {:?}", request.tenant,
                      granted.to_string(), image.error().describe());
         return Resolution{std::move(*stored), /*is_from_grant=*/true};
