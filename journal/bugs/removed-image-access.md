@@ -5,4 +5,5 @@ node never saw the removal, and the first tenant kept its access and its stored 
 
 Comparing more often only narrows that window. containerd dates each blob, so a copy that is newer than the end of the tenant's last pull
 is another one. Each start and each comparison now checks that. The end of a pull is kept in memory, and the start of the process stands
-in for it after a restart, because storing it would add a write to each start.
+in for it after a restart, because storing it would add a write to each start. The proxy stores the outcome instead,
+when its pull has replaced another tenant's copy.

@@ -8,7 +8,7 @@ from container_fixtures import requires_containers
 from containerd_driver import VERSIONS
 from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, SLEEP, USERS, build_data_image, expect_rpc_error, fill_pool, pull_as,
-    start_cluster)
+    restart_node_and_reconnect, start_cluster)
 from image_builder import build_image
 from node_records import list_image_records, list_leases, read_database_bytes
 from rack_driver import wait_until
@@ -150,21 +150,25 @@ def test_removed_image_that_another_tenant_pulls_again_grants_no_new_container(c
     assert is_secret_stored(rack, "bob")
 
 
-@pytest.mark.parametrize("version", ["1.6", "2"])
-def test_removal_ends_access_although_another_tenant_pulls_before_the_next_comparison(cluster,
-                                                                                      version):
+@pytest.mark.parametrize("version, restarts_node", [("1.6", False), ("2", True)])
+def test_removal_ends_access_although_another_tenant_pulls_before_the_next_comparison(
+        cluster, version, restarts_node):
     rack = cluster.start_rack(nodes=1)
     containerd, registry = cluster.start_containerd(0, version=version), cluster.registry
     cluster.permissions["bob"].append("private")
     pod, (image, expected) = containerd.run_pod("team-alice"), build_data_image(1, 1000)
     reference = registry.push_image("private:v1", image)
     image_id = pull_as(containerd, "alice", reference)
+    # It keeps the snapshots, whose removal would start a comparison.
+    containerd.create_container(pod, image_id, SLEEP)
     containerd.run_ctr("images", "rm", "--sync", reference, image_id,
                        f"{registry.host}/private@{image.digest}")
     # CRI forgets each name when it handles the event of its removal.
     wait_until(lambda: len(
         containerd.images.call_method("ListImages", "Empty", "IdList").items) == 1)
     pull_as(containerd, "bob", reference)
+    if restarts_node:
+        restart_node_and_reconnect(rack, containerd)
     assert "not authorised" in expect_rpc_error(None, containerd.start_container, pod, image_id,
                                                 SLEEP)
     assert containerd.run_container(containerd.run_pod("team-bob"), image_id,

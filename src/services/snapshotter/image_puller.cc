@@ -219,7 +219,30 @@ bool ImagePuller::has_recent_pull(const TenantImage& image) const {
 
 void ImagePuller::mark_image_removed(const image::ImageRecord& record) {
   const std::lock_guard lock(mutex_);
-  if (has_recent_pull({record.tenant, record.manifest_digest})) return;
+  if (!has_recent_pull({record.tenant, record.manifest_digest})) write_removed_mark(record);
+}
+
+RpcResult<void> ImagePuller::mark_replaced_images(const Pull& pull,
+                                                  const grpc::ServerContext& context) {
+  auto records =
+      backend_.store->find_leased_images(pull.image->chain_id, image::Owner::snapshotter);
+  std::erase_if(records, [&](const image::RecordPointer& record) {
+    return record->tenant == pull.tenant.name || record->config_digest != pull.image->config_digest;
+  });
+  if (records.empty()) return {};
+  RACKPOOL_ASSIGN(creation_time, containerd_.get_creation_time(context, pull.image->config_digest));
+  for (const image::RecordPointer& record : records) {
+    const std::lock_guard lock(mutex_);
+    // A running pull may have renewed the authorisation. A pull without a pod may belong to another
+    // namespace of containerd.
+    if (!running_pulls_.contains(record->tenant) && !record->retained_credentials &&
+        is_after_last_pull(*record, creation_time))
+      write_removed_mark(*record);
+  }
+  return {};
+}
+
+void ImagePuller::write_removed_mark(const image::ImageRecord& record) {
   // The next collection repeats it after an error. A pull writes the lease without the mark.
   std::ignore = backend_.store->get_leases().write_lease(
       {.key = record.make_lease_key(image::Owner::snapshotter), .holder_data = kRemovedMark});
@@ -228,9 +251,14 @@ void ImagePuller::mark_image_removed(const image::ImageRecord& record) {
 bool ImagePuller::is_image_removed(const image::ImageRecord& record, WallTime creation_time) {
   const auto leases = backend_.store->get_leases().find_leases(record.make_lease_key());
   if (std::ranges::count(leases, kRemovedMark, &image::ImageLease::holder_data) != 0) return true;
+  const std::lock_guard lock(mutex_);
+  return is_after_last_pull(record, creation_time);
+}
+
+bool ImagePuller::is_after_last_pull(const image::ImageRecord& record,
+                                     WallTime creation_time) const {
   // After the clock has been set back, the order is unknown.
   if (creation_time > std::chrono::system_clock::now()) return false;
-  const std::lock_guard lock(mutex_);
   const auto entry = histories_.find({record.tenant, record.manifest_digest});
   if (entry == histories_.end()) return creation_time > start_time_;
   return entry->second->existing_count == 0 && creation_time > entry->second->end_time.load();
