@@ -128,6 +128,24 @@ def test_lost_shards_are_named_and_no_key_is_absent(make_rack, tmp_path):
         assert_values(new_rack, survivors)
 
 
+@pytest.mark.xfail(strict=True, reason="only a shard's other member can reveal old memory")
+def test_old_memory_beside_empty_memory_is_not_served(make_rack, tmp_path):
+    rack = start_devices(make_rack, 3)
+    wait_for_repair(rack, 3)
+    subprocess.run(["cp", "-a", get_memory_directory(rack, 1), tmp_path / "old"], check=True)
+    # Shard 1 is on devices 1 and 2, and has a sixth of the index.
+    for index in range(128):
+        rack.put_value(f"key{index}", b"value")
+    rack.run_command("fault", "kill", "--pool")
+    for device in (1, 2):
+        inject_device_fault(rack, "erase", device)
+    subprocess.run(["mv", tmp_path / "old", get_memory_directory(rack, 1)], check=True)
+    rack.run_command("fault", "restart", "--pool")
+    pool = wait_until(lambda: (pool := get_status(rack)["pool"])["is_redundant"] and pool
+                      or pool["lost_shards"] and pool)
+    assert 1 in pool["lost_shards"]
+
+
 def test_pool_without_any_memory_is_replaced(make_rack):
     rack = start_devices(make_rack, 3)
     pool_id = rack.get_status()["pool"]["id"]
