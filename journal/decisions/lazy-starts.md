@@ -53,5 +53,31 @@ link. The blob goes to an unnamed file meanwhile, and the unchanged loader then 
 That decodes every byte twice. One pass would have to prove that independent spans equal the sequential stream: the windows, the
 block boundaries and the gzip members. The second pass runs after the start, and keeps the proof as simple as it was.
 
+The spool first left a tenth of the disk free, as a refetch's spill does. On a large disk that was nearly at that mark, a test saw the
+blob downloaded twice. It now leaves at most 2 GiB.
+
 A layer whose spans exceed 8 MiB, such as one zstd frame, is loaded before the start as without an index. A miss would wait for
 the whole frame, behind the pack, which is slower.
+
+## Measurements
+
+The registry has 50 ms and 80 MB/s for each connection. Other work kept 25 to 125 threads runnable on the 32 cores, so the times
+are upper bounds. A tenth of the reads differ from the recording.
+
+| Start | Without an index | With it |
+|---|---|---|
+| 2 GB, 613 MB compressed | 3.3 to 3.4 s (n = 2) | 2.4 to 4.4 s in 12 runs, and once 9.8 s; 785 MB |
+| The same on 32 nodes of one machine | | 3.7 s (n = 1); 788 MB |
+| 6 GB | | 4.3 and 9.1 s |
+| PyTorch | | 2.2 s (n = 1) |
+| 2% of the files changed | 613 MB | 1.3 s and 112 MB (n = 1) |
+| 2 GB in a pool of 1.2 GB | 31 s (n = 1, at a far higher load) | 9.7 s (n = 1) |
+
+- Taking a rebuilt layer's few missing pages of the pack from their spans, instead of whole frames, lowered 145 MB to 112 MB.
+- The start of 2 GB and of 6 GB ends with the fill, and the fill is bound by the pool, not by the link: one node inserts about
+  1.5 GB/s through its payload ring of 64 KiB. Half of the fill threads' time is spent in insertions. Unmodified pulls have about the same
+  bound, which is why the index gains so little here, and why 6 GB misses 3 s.
+- Limiting the insertions to 4 at a time lost: 4.2 to 4.9 s against 3.4 to 4.4 s, alternately. Two, four or eight dedicated
+  inserting threads gained nothing either: 2.6, 2.6 and 3.2 s.
+- Not tried: a larger payload ring, spreading the fill over the waiting nodes, and serving misses from the spool, which would let the
+  download run at the link's speed.

@@ -5,12 +5,19 @@
 #include "services/image/refetch/span_fetcher.h"
 
 namespace rackpool::image {
+namespace {
+
+// A spool lasts for seconds, so it need not leave a tenth of a large disk free.
+constexpr std::uint64_t kMaxReservedBytes = std::uint64_t{2} << 30;
+
+}  // namespace
 
 BlobSpool::BlobSpool(Context& context, std::uint64_t blob_bytes)
     : context_(context),
       blob_bytes_(blob_bytes),
       file_(create_unnamed_file(context.options.directory).value_or(FileDescriptor())) {
-  if (!has_space_for_spill(file_.get(), context_.spilled_bytes, blob_bytes)) return;
+  if (!has_space_for_spill(file_.get(), context_.spilled_bytes, blob_bytes, kMaxReservedBytes))
+    return;
   context_.spilled_bytes += reserved_bytes_ = blob_bytes;
   has_failed_ = false;
 }

@@ -320,7 +320,15 @@ std::vector<PageFetcher::PageRun> PageFetcher::plan_blob_runs(std::size_t layer_
 
 Status PageFetcher::fetch_group(PageId page, bool is_repeated, const FetchControl& control) {
   PageReceipts::Group* const group = receipts_.find_span_group(page);
-  PageRun run = plan_run(page.layer_index, group->page_indexes);
+  // Most neighbours of a rebuilt layer's page are there already.
+  const auto is_skipped = [&](std::uint32_t index) {
+    return !is_repeated && index != page.page_index &&
+           receipts_.is_supplied({page.layer_index, index});
+  };
+  std::span<const std::uint32_t> pages = group->page_indexes;
+  while (is_skipped(pages.front())) pages = pages.subspan(1);
+  while (is_skipped(pages.back())) pages = pages.first(pages.size() - 1);
+  PageRun run = plan_run(page.layer_index, pages);
   run.is_repeated = is_repeated;
   const auto fetch = [&](const std::function<void()>& report_progress) {
     const auto report_both = [&] {

@@ -39,11 +39,14 @@ std::string make_request_name(const std::string& span_name, std::uint32_t page_i
 
 // Tables and the containers' writable layers need the rest of the file system more. A tmpfs is
 // memory, so there the node's spill files take only a quarter of the space that other files leave.
-bool has_space_for_spill(int descriptor, std::uint64_t spilled_bytes, std::uint64_t added_bytes) {
+bool has_space_for_spill(int descriptor, std::uint64_t spilled_bytes, std::uint64_t added_bytes,
+                         std::uint64_t max_reserved_bytes) {
   struct statfs status{};
   if (::fstatfs(descriptor, &status) != 0) return false;
   const std::uint64_t free_bytes = status.f_bavail * status.f_bsize;
-  return free_bytes > status.f_blocks / 10 * status.f_bsize + added_bytes &&
+  const std::uint64_t reserved_bytes =
+      std::min<std::uint64_t>(status.f_blocks / 10 * status.f_bsize, max_reserved_bytes);
+  return free_bytes > reserved_bytes + added_bytes &&
          (status.f_type != TMPFS_MAGIC || 3 * spilled_bytes + 4 * added_bytes < free_bytes);
 }
 

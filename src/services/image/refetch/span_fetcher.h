@@ -26,9 +26,11 @@ namespace rackpool::image {
 // How long a fetch counts as recent, and how long an unused spill file is kept.
 inline constexpr Duration kSpillTimeout = std::chrono::seconds(60);
 
-// Whether the file `descriptor` may grow by `added_bytes`, beside Context::spilled_bytes.
+// Whether the file `descriptor` may grow by `added_bytes`, beside Context::spilled_bytes. A tenth
+// of the file system stays free, or `max_reserved_bytes` if that is less.
 [[nodiscard]] bool has_space_for_spill(int descriptor, std::uint64_t spilled_bytes,
-                                       std::uint64_t added_bytes = 0);
+                                       std::uint64_t added_bytes = 0,
+                                       std::uint64_t max_reserved_bytes = UINT64_MAX);
 
 // Thread-safe.
 class SpanFetcher {
