@@ -106,7 +106,8 @@ Fill::Fill(Context& context, PageBuffer& page_buffer, MemoryBudget& memory_budge
   table_hold_ = context_.tables.hold_tables(names, record_->tenant);
   if (!image) return;
   fetcher_ = std::make_shared<PageFetcher>(context_, page_buffer_, record_, std::move(image));
-  pack_deadline_ = std::chrono::steady_clock::now() + kPackStallTimeout;
+  // Until the tenant's earlier pages have been found, a read could fetch one of those.
+  pack_deadline_ = std::chrono::steady_clock::now() + context_.options.stall_timeout;
 }
 
 std::shared_ptr<PageFetcher> Fill::get_fetcher() const {
@@ -229,6 +230,7 @@ void Fill::load_pack(PageFetcher& fetcher) {
     pack_deadline_ = std::chrono::steady_clock::now() + kPackStallTimeout - stall_duration;
     return Status{};
   };
+  std::ignore = renew_deadline({});
   const auto fetch_pack = [&](const std::function<void()>& report_progress) {
     const auto on_progress = [&] {
       report_progress();
