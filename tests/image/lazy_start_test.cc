@@ -320,6 +320,25 @@ TEST_F(LazyStartTest, RegistryThatIgnoresRangesIsNotAskedForEachSpan) {
   EXPECT_LT(registry_.take_layer_bytes(), 3 * layer_.blob.size());
 }
 
+TEST_F(LazyStartTest, DenialOfTheFillEndsTheGraceForAnOutage) {
+  start_rack(2);
+  const auto tag = push_app();
+  const registry::Reference reference{tag.repository, "", statement_.manifest_digest};
+  hold_blob(statement_.pack.digest);
+  const Chain chain = start_image(0, tag).value();
+  wait_for_held_request();
+  registry_.set_available(false);
+  ASSERT_THAT(start_image(0, reference), IsOk());
+
+  const registry::Keychain keychain = registry_.set_password("app", "word");
+  registry_.set_available(true);
+  release_blobs();
+  ASSERT_THAT(read_file(chain, "app/5-1048576"), FailsWith(ErrorCode::access_denied));
+  ASSERT_THAT(mount_image(1, tag, "b", keychain), IsOk());
+  registry_.set_available(false);
+  EXPECT_THAT(start_image(1, reference), FailsWith(ErrorCode::io_error));
+}
+
 TEST_F(LazyStartTest, FillResumesAfterAnOutageOfTheRegistry) {
   start_rack(1);
   const auto reference = push_app();

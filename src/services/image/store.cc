@@ -23,8 +23,8 @@ struct detail::StoreState {
   std::atomic<std::uint64_t> pull_count{0};
   std::atomic<std::uint64_t> failed_pull_count{0};
   DurationHistogram pull_durations;
-  FillTable fills{context};
   OutageGrants grants{context};
+  FillTable fills{context, grants};
   Puller puller{context, fills, grants};
   RegistryProbe registry_probe{context};
   Refetcher refetcher{context};

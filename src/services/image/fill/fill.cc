@@ -89,9 +89,11 @@ bool is_index_rejected(Context& context, const ImageRecord& record, const Digest
   return context.pool.probe_page(make_shared_key(name), 0, {}).value_or(false);
 }
 
-Fill::Fill(Context& context, PageBuffer& page_buffer, MemoryBudget& memory_budget,
-           RecordPointer record, std::shared_ptr<const IndexedImage> image)
+Fill::Fill(Context& context, OutageGrants& grants, PageBuffer& page_buffer,
+           MemoryBudget& memory_budget, RecordPointer record,
+           std::shared_ptr<const IndexedImage> image)
     : context_(context),
+      grants_(grants),
       page_buffer_(page_buffer),
       memory_budget_(memory_budget),
       record_(std::move(record)),
@@ -147,6 +149,7 @@ void Fill::run_fill() {
       const auto fetcher = was_invalid ? nullptr : prepare_fetcher();
       return load_layers(fetcher.get()).and_then(std::bind_front(&Fill::compare_layers, this));
     });
+    std::ignore = catch_exceptions([&] { record_if_denied(status); });
     if (status || stop_token.stop_requested()) break;
     if (was_invalid && is_invalid_image(status)) {
       reject_index(status.error().describe());
@@ -262,7 +265,13 @@ void Fill::load_pack(PageFetcher& fetcher) {
   report_failure("load the start pack", status);
 }
 
+void Fill::record_if_denied(const Status& status) {
+  if (has_error(status, ErrorCode::access_denied))
+    grants_.record_denial(record_->tenant, record_->reference.repository);
+}
+
 void Fill::report_failure(std::string_view action, const Status& status) {
+  record_if_denied(status);
   if (status || stop_source_.get_token().stop_requested() ||
       !std::has_single_bit(++step_failure_count_)) {
     return;
@@ -469,6 +478,7 @@ Status Fill::advance_fetch(const std::shared_ptr<PageFetcher>& fetcher, PageId p
   const auto fetch_group = [this, fetcher, page, is_repeated = fetch.has_succeeded] {
     Status status = catch_exceptions(
         [&] { return fetcher->fetch_group(page, is_repeated, {[] {}, stop_source_.get_token()}); });
+    std::ignore = catch_exceptions([&] { record_if_denied(status); });
     const std::lock_guard end_lock(mutex_);
     --running_fetch_count_;
     return status;

@@ -10,6 +10,7 @@
 #include <future>
 
 #include "services/image/fill/page_fetcher.h"
+#include "services/image/pull/outage_grants.h"
 #include "services/support/retry_timeout.h"
 
 namespace rackpool::image {
@@ -36,8 +37,8 @@ class Fill {
 
   // `record` is provisional. If `image` is null, as after a restart, the fill opens it again. The
   // references must outlive the fill.
-  Fill(Context& context, PageBuffer& page_buffer, MemoryBudget& memory_budget, RecordPointer record,
-       std::shared_ptr<const IndexedImage> image);
+  Fill(Context& context, OutageGrants& grants, PageBuffer& page_buffer, MemoryBudget& memory_budget,
+       RecordPointer record, std::shared_ptr<const IndexedImage> image);
 
   [[nodiscard]] const RecordPointer& get_record() const { return record_; }
   [[nodiscard]] Verdict get_verdict() const { return verdict_; }
@@ -90,10 +91,13 @@ class Fill {
   [[nodiscard]] bool is_pack_arriving() const;
   // Logs some of the errors after which the fill can continue.
   void report_failure(std::string_view action, const Status& status);
+  // As for a pull, a denial ends the tenant's grace for an outage of the repository.
+  void record_if_denied(const Status& status);
   void end_phase(std::string_view name);
   void record_progress() { progress_time_ = clock_.get_time(); }
 
   Context& context_;
+  OutageGrants& grants_;
   Clock& clock_ = *context_.options.refetch_clock;
   PageBuffer& page_buffer_;
   MemoryBudget& memory_budget_;

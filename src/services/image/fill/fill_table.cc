@@ -113,7 +113,8 @@ Result<FillTable::Plan> FillTable::plan_start(const ImageRecord& record,
   Plan plan{.chain_guard =
                 context_.catalog.guard_chain(record.tenant, get_chain_id(planned->layers))};
   // It holds the tables.
-  auto fill = std::make_shared<Fill>(context_, page_buffer_, memory_budget_, planned, image);
+  auto fill =
+      std::make_shared<Fill>(context_, grants_, page_buffer_, memory_budget_, planned, image);
   for (const auto& [layer_index, table] : image->tables) {
     RACKPOOL_TRY(context_.tables.create_table(
         make_layer_table_name(planned->layers[layer_index]),
@@ -197,7 +198,8 @@ std::shared_ptr<Fill> FillTable::obtain_fill(const RecordPointer& record) {
   const auto entry = entries_.find({record->tenant, get_chain_id(record->layers)});
   if (entry != entries_.end()) return entry->second.fill;
   lock.unlock();
-  return add_fill(std::make_shared<Fill>(context_, page_buffer_, memory_budget_, record, nullptr));
+  return add_fill(
+      std::make_shared<Fill>(context_, grants_, page_buffer_, memory_budget_, record, nullptr));
 }
 
 std::shared_ptr<Fill> FillTable::add_fill(std::shared_ptr<Fill> fill) {

@@ -15,7 +15,7 @@ namespace rackpool::image {
 // Thread-safe.
 class FillTable {
  public:
-  explicit FillTable(Context& context) : context_(context) {}
+  FillTable(Context& context, OutageGrants& grants) : context_(context), grants_(grants) {}
   // Ends the store's fills, and waits for their threads.
   ~FillTable();
 
@@ -71,6 +71,7 @@ class FillTable {
   void add_excluded_index(const ImageRecord& record);
 
   Context& context_;
+  OutageGrants& grants_;
   PageBuffer page_buffer_;
   MemoryBudget memory_budget_{context_.options.limits.max_load_memory_bytes,
                               context_.options.limits.memory_headroom_bytes};
