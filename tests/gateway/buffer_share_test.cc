@@ -29,7 +29,7 @@ TEST_F(BufferShareTest, OneCallExceedsTheShareByAtMostOneReply) {
       client.has_request = true;
       pointers.push_back(&client);
     }
-    store.refresh_tokens(TimePoint());
+    store.refresh_tokens(std::chrono::steady_clock::now() + std::chrono::hours(1));
     RequestProcessor(store).process_requests(pointers, TimePoint::max());
     std::size_t total_bytes = 0;
     for (const Client& client : clients) total_bytes += client.output.get_size();

@@ -48,8 +48,10 @@ ExpiryJob::~ExpiryJob() = default;
 Duration ExpiryJob::run_step() {
   Runtime& runtime = member_.runtime;
   member_.port.register_thread();
-  if (runtime.get_time() >= next_clock_time_)
-    next_clock_time_ = runtime.get_time() + member_.clock.run_step();
+  if (runtime.get_time() >= next_clock_time_) {
+    const Duration delay = member_.clock.run_step();
+    next_clock_time_ = runtime.get_time() + delay;
+  }
   if (!member_.port.confirm_round_trips()) return Worker::kUntilWoken;
   if (const TimePoint start = runtime.get_time(); start >= next_sweep_time_) {
     if (!(sweep_ && sweep_->scanner) && should_take_part(start)) take_part();

@@ -171,7 +171,11 @@ void EventLoop::execute_requests(TimePoint now) {
     }
     active_clients_.push_back(&client);
   }
-  processor_->process_requests(active_clients_, now + kExecutionDuration);
+  if (Client* next_client =
+          processor_->process_requests(active_clients_, now + kExecutionDuration)) {
+    const auto index = std::ranges::find(active_clients_, next_client) - active_clients_.begin();
+    std::ranges::rotate(active_entries_, active_entries_.begin() + index);
+  }
 }
 
 bool EventLoop::finish_turn(Entry& entry) {

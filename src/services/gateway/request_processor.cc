@@ -207,17 +207,24 @@ void RequestProcessor::run_step(Client& client) {
   if (state == State::incomplete) client.has_request = false;
 }
 
-void RequestProcessor::process_requests(std::span<Client* const> clients, TimePoint deadline) {
+Client* RequestProcessor::process_requests(std::span<Client* const> clients, TimePoint deadline) {
   session_ = store_.get_session().value_or(nullptr);
   const TenantShare& share = store_.get_tenant().buffer_bytes;
   pending_clients_.assign(clients.begin(), clients.end());
-  for (bool is_first_round = true;; is_first_round = false) {
+  Client* next_client = nullptr;
+  bool has_run_step = false;
+  for (bool is_first_round = true; next_client == nullptr; is_first_round = false) {
     std::erase_if(pending_clients_,
                   [this](const Client* client) { return !can_continue(*client); });
     if (pending_clients_.empty() ||
         (!is_first_round && std::chrono::steady_clock::now() >= deadline))
       break;
     for (Client* client : pending_clients_) {
+      if (std::exchange(has_run_step, true) && session_ != nullptr &&
+          store_.needs_refresh(std::chrono::steady_clock::now())) {
+        next_client = client;
+        break;
+      }
       run_step(*client);
       client->update_buffer_charge();
       if (share.is_exceeded()) break;
@@ -227,6 +234,7 @@ void RequestProcessor::process_requests(std::span<Client* const> clients, TimePo
   }
   if (command_count_ != 0)
     store_.get_directory().get_counters().command_count += std::exchange(command_count_, 0);
+  return next_client;
 }
 
 }  // namespace rackpool::gateway

@@ -25,7 +25,8 @@ class RequestProcessor {
   // Runs rounds until no client can continue, one has ended after `deadline`, or the tenant's
   // buffers exceed its share. The store's tokens must have been refreshed, and no client may be
   // revoked.
-  void process_requests(std::span<Client* const> clients, TimePoint deadline);
+  // It also ends once the tokens need a refresh, and then returns the client whose step was next.
+  Client* process_requests(std::span<Client* const> clients, TimePoint deadline);
 
  private:
   void run_step(Client& client);

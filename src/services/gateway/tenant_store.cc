@@ -16,7 +16,7 @@ Result<std::vector<TokenHash>> TenantStore::read_tokens(std::string_view tenant)
 }
 
 void TenantStore::refresh_tokens(TimePoint now) {
-  if (now < refresh_time_ || tenant_->name.empty()) return;
+  if (!needs_refresh(now)) return;
   Result<std::vector<TokenHash>> tokens = read_tokens(tenant_->name);
   if (tokens) refresh_time_ = now + kTokenCacheDuration;
   if (tokens && (!tokens_ || *tokens != *tokens_)) ++token_serial_;

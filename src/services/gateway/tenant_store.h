@@ -20,6 +20,9 @@ class TenantStore {
 
   // Call it after receiving requests, with a later `now`, and before executing them.
   void refresh_tokens(TimePoint now);
+  [[nodiscard]] bool needs_refresh(TimePoint now) const {
+    return now >= refresh_time_ && !tenant_->name.empty();
+  }
   // Makes the next refresh read the tokens, which may lack a new one.
   void expire_tokens() { refresh_time_ = {}; }
   // False while the tokens cannot be read, since `get_session` then fails.

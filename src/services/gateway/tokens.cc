@@ -21,6 +21,27 @@ bool is_valid_tenant(std::string_view tenant) {
   return !tenant.empty() && tenant.size() <= kMaxTenantBytes && tenant != kTokenTenant;
 }
 
+// It is longer than any tenant's name.
+std::string make_token_name(const TokenHash& hash) {
+  return std::string(kMaxTenantBytes, '#').append(hash.begin(), hash.end());
+}
+
+Status remove_revoked_hashes(Session& session, std::vector<TokenHash>& hashes) {
+  std::vector<std::string> names(hashes.size());
+  std::vector<Lookup> lookups(hashes.size());
+  for (std::size_t index = 0; index < hashes.size(); ++index)
+    lookups[index].key = {kTokenTenant, names[index] = make_token_name(hashes[index])};
+  RACKPOOL_TRY(session.get_batch(lookups));
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < hashes.size(); ++index) {
+    if (has_error(lookups[index].result, ErrorCode::not_found)) continue;
+    RACKPOOL_TRY(lookups[index].result);
+    hashes[count++] = hashes[index];
+  }
+  hashes.resize(count);
+  return {};
+}
+
 Result<TokenRecord> load_record(Session& session, std::string_view tenant) {
   if (!is_valid_tenant(tenant)) return TokenRecord();
   const Result<VersionedValue> record = session.get_versioned({kTokenTenant, tenant});
@@ -29,23 +50,45 @@ Result<TokenRecord> load_record(Session& session, std::string_view tenant) {
   std::vector<TokenHash> hashes(record->value.size() / sizeof(TokenHash));
   for (std::size_t index = 0; index < hashes.size(); ++index)
     std::memcpy(hashes[index].data(), &record->value[index * sizeof(TokenHash)], sizeof(TokenHash));
+  RACKPOOL_TRY(remove_revoked_hashes(session, hashes));
   return TokenRecord{std::move(hashes), record->version};
 }
 
-// Calls `modify` on the tenant's hashes and saves them, until no other update interferes.
-template <typename Modifier>
-Status update_record(Session& session, std::string_view tenant, const Modifier& modify) {
+Status add_listed_hash(Session& session, std::string_view tenant, const TokenHash& hash) {
   while (true) {
     RACKPOOL_ASSIGN(record, load_record(session, tenant));
-    RACKPOOL_TRY(modify(record.hashes));
-    const Key key{kTokenTenant, tenant};
-    Status status = record.hashes.empty()
-                        ? session.erase(key, record.version)
-                        : session.put(key, std::as_bytes(std::span(record.hashes)), record.version)
-                              .map([](Version) {});
-    if (!has_error(status, ErrorCode::conflict) && !has_error(status, ErrorCode::not_found))
-      return status;
+    if (record.hashes.size() >= kMaxTokenCount) {
+      return make_error(ErrorCode::full, concatenate("the tenant has ", kMaxTokenCount,
+                                                     " tokens, which is the limit; revoke one"));
+    }
+    record.hashes.push_back(hash);
+    const Result<Version> version = session.put(
+        {kTokenTenant, tenant}, std::as_bytes(std::span(record.hashes)), record.version);
+    if (!has_error(version, ErrorCode::conflict)) return version.map([](Version) {});
   }
+}
+
+Status erase_token(Session& session, const TokenHash& hash) {
+  return session.erase({kTokenTenant, make_token_name(hash)});
+}
+
+Status erase_one_token(Session& session, std::string_view tenant, std::string_view id) {
+  RACKPOOL_ASSIGN(record, load_record(session, tenant));
+  const auto hash = std::ranges::find(record.hashes, id, format_token_id);
+  if (hash == record.hashes.end()) return make_error(ErrorCode::not_found);
+  RACKPOOL_TRY(erase_token(session, *hash));
+  // A list without a valid token grants nothing, so this only frees its space.
+  if (record.hashes.size() == 1)
+    std::ignore = session.erase({kTokenTenant, tenant}, record.version);
+  return {};
+}
+
+// An unconditional erase also removes a damaged list. An unlisted token grants nothing.
+Status erase_all_tokens(Session& session, std::string_view tenant) {
+  const TokenRecord record = load_record(session, tenant).value_or(TokenRecord());
+  RACKPOOL_TRY(session.erase({kTokenTenant, tenant}));
+  for (const TokenHash& hash : record.hashes) std::ignore = erase_token(session, hash);
+  return {};
 }
 
 }  // namespace
@@ -74,27 +117,18 @@ Result<std::string> create_token(Session& session, std::string_view tenant) {
   std::array<unsigned char, 32> secret{};
   if (::getentropy(secret.data(), secret.size()) != 0) return make_system_error("getentropy");
   std::string password = fmt::format("{:02x}", fmt::join(secret, ""));
-  RACKPOOL_TRY(update_record(session, tenant, [&](std::vector<TokenHash>& hashes) -> Status {
-    if (hashes.size() >= kMaxTokenCount) {
-      return make_error(ErrorCode::full, concatenate("the tenant has ", kMaxTokenCount,
-                                                     " tokens, which is the limit; revoke one"));
-    }
-    hashes.push_back(hash_password(password));
-    return {};
-  }));
+  const TokenHash hash = hash_password(password);
+  RACKPOOL_TRY(session.put({kTokenTenant, make_token_name(hash)}, {}));
+  if (const Status status = add_listed_hash(session, tenant, hash); !status) {
+    std::ignore = erase_token(session, hash);
+    return tl::unexpected(status.error());
+  }
   return password;
 }
 
 Status revoke_tokens(Session& session, std::string_view tenant,
                      const std::optional<std::string>& id) {
-  const auto remove_token = [&](std::vector<TokenHash>& hashes) -> Status {
-    if (std::erase_if(hashes, [&](const TokenHash& hash) { return format_token_id(hash) == id; }))
-      return {};
-    return make_error(ErrorCode::not_found);
-  };
-  // An unconditional erase also removes a damaged record.
-  Status status =
-      id ? update_record(session, tenant, remove_token) : session.erase({kTokenTenant, tenant});
+  Status status = id ? erase_one_token(session, tenant, *id) : erase_all_tokens(session, tenant);
   // It also waits without a token, which a concurrent call may just have removed. The margin covers
   // the different rates of the hosts' clocks.
   std::this_thread::sleep_for(kTokenCacheDuration * 9 / 8);

@@ -1,5 +1,6 @@
-// The passwords of the gateway's tenants. The pool holds only their hashes, as one value for each
-// tenant, which belongs to kTokenTenant.
+// The passwords of the gateway's tenants. The pool holds only their hashes, in values of
+// kTokenTenant: a list for each tenant, and an empty value for each valid token. A revocation
+// erases the latter, so it needs no space.
 #pragma once
 
 #include <array>
@@ -28,7 +29,7 @@ using TokenHash = std::array<unsigned char, 32>;
 [[nodiscard]] Result<std::vector<TokenHash>> load_tokens(Session& session, std::string_view tenant);
 // Returns the password. The tenant's other tokens stay valid.
 [[nodiscard]] Result<std::string> create_token(Session& session, std::string_view tenant);
-// Revokes the token with `id`, or else all of the tenant's. On return, no gateway executes a
+// Revokes the token with `id`, or else all of the tenant's. On return, no gateway begins a
 // further request of their connections. Fails with `not_found` if there is no such token.
 [[nodiscard]] Status revoke_tokens(Session& session, std::string_view tenant,
                                    const std::optional<std::string>& id);
