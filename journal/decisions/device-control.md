@@ -55,7 +55,7 @@ election and no command message, and a heartbeat request changes nothing, so `st
   The first guess, a late compare-and-swap, was wrong. Only the survivor now removes a restarted member.
   3,000 seeds then passed.
 - After a restart of both members, the memory with the higher stream position wins. That detects one old
-  memory without the witness files of a single pool.
+  memory, but not two, so devices also keep the records of a single pool.
 - Copies do not move back to a device that returns late. A chain has two members, so a move would first give
   up the second copy.
 

@@ -128,22 +128,46 @@ def test_lost_shards_are_named_and_no_key_is_absent(make_rack, tmp_path):
         assert_values(new_rack, survivors)
 
 
-@pytest.mark.xfail(strict=True, reason="only a shard's other member can reveal old memory")
+def wait_for_lost_shard(rack, shard):
+    pool = wait_until(lambda: (pool := get_status(rack)["pool"])["is_redundant"] and pool
+                      or shard in pool["lost_shards"] and pool)
+    assert shard in pool["lost_shards"]
+
+
+def change_every_shard(rack):
+    """Each shard after the root has a sixth of the index."""
+    for index in range(128):
+        rack.put_value(f"key{index}", b"value")
+
+
 def test_old_memory_beside_empty_memory_is_not_served(make_rack, tmp_path):
     rack = start_devices(make_rack, 3)
     wait_for_repair(rack, 3)
     subprocess.run(["cp", "-a", get_memory_directory(rack, 1), tmp_path / "old"], check=True)
-    # Shard 1 is on devices 1 and 2, and has a sixth of the index.
-    for index in range(128):
-        rack.put_value(f"key{index}", b"value")
+    change_every_shard(rack)
     rack.run_command("fault", "kill", "--pool")
+    # Shard 1 is on devices 1 and 2.
     for device in (1, 2):
         inject_device_fault(rack, "erase", device)
     subprocess.run(["mv", tmp_path / "old", get_memory_directory(rack, 1)], check=True)
     rack.run_command("fault", "restart", "--pool")
-    pool = wait_until(lambda: (pool := get_status(rack)["pool"])["is_redundant"] and pool
-                      or pool["lost_shards"] and pool)
-    assert 1 in pool["lost_shards"]
+    wait_for_lost_shard(rack, 1)
+
+
+def test_two_old_memories_are_not_served(make_rack, tmp_path):
+    """Unlike `fault erase`, a direct replacement leaves the session records."""
+    rack = start_devices(make_rack, 3)
+    wait_for_repair(rack, 3)
+    for device in (1, 2):
+        subprocess.run(["cp", "-a", get_memory_directory(rack, device), tmp_path], check=True)
+    change_every_shard(rack)
+    rack.run_command("fault", "kill", "--pool")
+    for device in (1, 2):
+        directory = get_memory_directory(rack, device)
+        shutil.rmtree(directory)
+        subprocess.run(["mv", tmp_path / str(device), directory], check=True)
+    rack.run_command("fault", "restart", "--pool")
+    wait_for_lost_shard(rack, 1)
 
 
 def test_pool_without_any_memory_is_replaced(make_rack):

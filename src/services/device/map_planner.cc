@@ -46,8 +46,8 @@ bool MapPlanner::have_complete_members_ended(const ReplicaChain& chain) const {
          (!chain.is_tail_complete || has_ended(chain.tail));
 }
 
-// Each member's memory has every acknowledged change unless it was replaced with an older copy,
-// which the other member's position then exceeds.
+// A device reports no memory that it knows to be old. If its records were rolled back too, the
+// other member's position exceeds that of the old memory.
 std::optional<ChainMember> MapPlanner::find_restorable_member(const ReplicaChain& chain) const {
   std::optional<ChainMember> best_member;
   std::pair<std::uint64_t, std::uint64_t> best_position;

@@ -10,6 +10,8 @@
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/units.h"
+#include "core/fabric/pool_file/generation_record.h"
+#include "core/fabric/pool_file/session_record.h"
 #include "core/layout/layout.h"
 #include "services/support/cgroup_limit.h"
 #include "services/support/file_replacement.h"
@@ -21,6 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kMapName = "map";
+constexpr const char* kSnapshotIdName = "snapshot-id";
 constexpr std::string_view kReplicaPrefix = "replica-";
 constexpr std::uint64_t kPageBytes = 4096;
 // "RPREPL01"
@@ -37,7 +40,42 @@ struct ReplicaHeader {
   // stores leaves a lower position.
   std::uint64_t term = 0;
   std::uint64_t record_number = 0;
+  // Names the SessionRecord. It is the file's first replica id.
+  std::uint64_t instance_id = 0;
 };
+
+std::optional<ReplicaHeader> read_header(const FileDescriptor& file) {
+  ReplicaHeader header;
+  const bool is_valid = ::pread(file.get(), &header, sizeof header, 0) == sizeof header &&
+                        header.magic == kReplicaMagic;
+  return is_valid ? std::optional(header) : std::nullopt;
+}
+
+FileDescriptor open_for_reading(const fs::path& path) {
+  return FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+// The header is read again after the record, because a running device stores into it first.
+bool is_current(const FileDescriptor& file) {
+  std::optional<ReplicaHeader> header = read_header(file);
+  if (!header) return false;
+  const SessionState state =
+      SessionRecord::load_state(get_record_user(file.get()), header->instance_id)
+          .value_or(SessionState{});
+  header = read_header(file);
+  return header && state.generation != 0 && header->change_count >= state.round_count;
+}
+
+// Creates the record if it is missing, and never lowers its count.
+Result<std::unique_ptr<SessionRecord>> open_session_record(const FileDescriptor& file) {
+  const std::optional<ReplicaHeader> header = read_header(file);
+  if (!header) return make_error(ErrorCode::corrupt, "the header of a replica is damaged");
+  RACKPOOL_ASSIGN(record, SessionRecord::open(get_record_user(file.get()), header->instance_id));
+  SessionState& state = record->get_state();
+  state.round_count = std::max(state.round_count, header->change_count);
+  state.generation = 1;
+  return std::move(record);
+}
 
 std::uint64_t get_file_bytes(const ShardMap& map) {
   return kPageBytes + round_up(to_integer(map.geometry.get_end_offset()), kPageBytes);
@@ -45,11 +83,23 @@ std::uint64_t get_file_bytes(const ShardMap& map) {
 
 class MappedReplica final : public shard::ReplicaMemory {
  public:
-  MappedReplica(void* address, std::size_t size)
+  MappedReplica(void* address, std::size_t size, FileDescriptor file,
+                std::unique_ptr<SessionRecord> record)
       : header_(*static_cast<ReplicaHeader*>(address)),
         size_(size),
-        change_count_(header_.change_count) {}
-  ~MappedReplica() override { ::munmap(&header_, size_); }
+        file_(std::move(file)),
+        record_(std::move(record)),
+        change_count_(record_->get_state().round_count) {}
+
+  ~MappedReplica() override {
+    struct stat status = {};
+    if (::fstat(file_.get(), &status) == 0 && status.st_nlink == 0) {
+      record_->remove();
+    } else {
+      std::ignore = record_->recreate_if_deleted();
+    }
+    ::munmap(&header_, size_);
+  }
 
   std::byte* get_address() override { return reinterpret_cast<std::byte*>(&header_) + kPageBytes; }
 
@@ -72,7 +122,10 @@ class MappedReplica final : public shard::ReplicaMemory {
  private:
   ReplicaHeader& header_;
   const std::size_t size_;
-  std::atomic<std::uint64_t> change_count_;
+  const FileDescriptor file_;
+  const std::unique_ptr<SessionRecord> record_;
+  // The count in `record_`, which is never ahead of the header's.
+  const std::atomic_ref<std::uint64_t> change_count_;
 };
 
 Status allocate_range(int descriptor, std::uint64_t begin, std::uint64_t end) {
@@ -86,8 +139,8 @@ Status allocate_range(int descriptor, std::uint64_t begin, std::uint64_t end) {
 }
 
 // The ranges of the segment tables are smaller than a page.
-Result<std::unique_ptr<shard::ReplicaMemory>> map_replica(const FileDescriptor& file,
-                                                          const ShardMap& map, ShardId shard) {
+Result<std::unique_ptr<shard::ReplicaMemory>> map_replica(FileDescriptor file, const ShardMap& map,
+                                                          ShardId shard) {
   std::uint64_t begin = 0;
   std::uint64_t end = kPageBytes;
   for (const PoolRange& range : map.list_ranges(shard)) {
@@ -99,10 +152,11 @@ Result<std::unique_ptr<shard::ReplicaMemory>> map_replica(const FileDescriptor& 
     end = round_up(position + range.size, kPageBytes);
   }
   RACKPOOL_TRY(allocate_range(file.get(), begin, end));
+  RACKPOOL_ASSIGN(record, open_session_record(file));
   const std::size_t size = get_file_bytes(map);
   void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) return make_system_error("cannot map a replica");
-  return std::make_unique<MappedReplica>(address, size);
+  return std::make_unique<MappedReplica>(address, size, std::move(file), std::move(record));
 }
 
 std::vector<fs::path> list_replica_paths(const fs::path& directory) {
@@ -136,15 +190,33 @@ Status copy_sparse_file(const fs::path& source_path, const fs::path& destination
 }
 
 // The map comes last, so a directory that has one is complete.
-Status copy_directory(const fs::path& source, const fs::path& destination) {
+Status copy_directory(const fs::path& source, const fs::path& destination, bool is_new_snapshot) {
   RACKPOOL_TRY(remove_replica_directory(destination));
   RACKPOOL_TRY(daemon::create_private_directory(destination));
-  for (const fs::path& path : list_replica_paths(source))
-    RACKPOOL_TRY(copy_sparse_file(path, destination / path.filename()));
+  for (const fs::path& path : list_replica_paths(source)) {
+    if (!is_new_snapshot || is_current(open_for_reading(path)))
+      RACKPOOL_TRY(copy_sparse_file(path, destination / path.filename()));
+  }
+  if (is_new_snapshot) {
+    RACKPOOL_TRY(replace_file(destination / kSnapshotIdName,
+                              std::to_string(get_system_runtime().get_random()),
+                              Durability::power_loss));
+  }
   RACKPOOL_TRY(sync_file(destination));
   RACKPOOL_ASSIGN(map_bytes, daemon::read_file(source / kMapName));
   RACKPOOL_TRY(replace_file(destination / kMapName, map_bytes, Durability::power_loss));
   return sync_file(destination.parent_path());
+}
+
+// Returns nullopt if `directory` has no snapshot, or one that this machine has already consumed.
+Result<std::optional<std::uint64_t>> find_unused_snapshot_id(const fs::path& directory) {
+  if (!ReplicaFiles(directory).load_map()) return std::nullopt;
+  const Result<std::uint64_t> id =
+      parse_integer<std::uint64_t>(daemon::read_file(directory / kSnapshotIdName).value_or(""));
+  if (!id) return std::nullopt;
+  RACKPOOL_ASSIGN(record, load_generation_record(::geteuid(), *id));
+  if (record.generation == GenerationRecord::kRetiredGeneration) return std::nullopt;
+  return *id;
 }
 
 }  // namespace
@@ -168,12 +240,11 @@ Status ReplicaFiles::save_map(const ShardMap& map) const {
 std::vector<ReplicaReport> ReplicaFiles::list_replicas(const ShardMap& map) const {
   std::vector<ReplicaReport> replicas;
   for (const fs::path& path : list_replica_paths(directory_)) {
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const FileDescriptor file = open_for_reading(path);
     const Result<std::uint64_t> id =
         parse_integer<std::uint64_t>(path.native().substr(path.native().rfind('-') + 1));
-    ReplicaHeader header;
-    if (id && ::read(file.get(), &header, sizeof header) == sizeof header &&
-        header.magic == kReplicaMagic && header.pool_id == map.geometry.pool_id &&
+    const ReplicaHeader header = read_header(file).value_or(ReplicaHeader{});
+    if (id && is_current(file) && header.pool_id == map.geometry.pool_id &&
         header.shard < map.get_shard_count() &&
         ::lseek(file.get(), 0, SEEK_END) == static_cast<off_t>(get_file_bytes(map))) {
       replicas.push_back({.shard = ShardId{static_cast<std::uint32_t>(header.shard)},
@@ -183,6 +254,12 @@ std::vector<ReplicaReport> ReplicaFiles::list_replicas(const ShardMap& map) cons
     }
   }
   return replicas;
+}
+
+std::vector<fs::path> ReplicaFiles::list_stale_paths() const {
+  std::vector<fs::path> paths = list_replica_paths(directory_);
+  std::erase_if(paths, [](const fs::path& path) { return is_current(open_for_reading(path)); });
+  return paths;
 }
 
 Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
@@ -197,13 +274,15 @@ Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
                                                    format_size(available_bytes), " available"));
   }
   const fs::path path = get_path(shard, replica);
-  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  const ReplicaHeader header{.pool_id = map.geometry.pool_id, .shard = to_integer(shard)};
+  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const ReplicaHeader header{.pool_id = map.geometry.pool_id,
+                             .shard = to_integer(shard),
+                             .instance_id = to_integer(replica)};
   if (!file || ::write(file.get(), &header, sizeof header) != sizeof header ||
       ::ftruncate(file.get(), static_cast<off_t>(get_file_bytes(map))) != 0) {
     return make_system_error(concatenate("cannot create ", path));
   }
-  return map_replica(file, map, shard);
+  return map_replica(std::move(file), map, shard);
 }
 
 Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::restore_replica(
@@ -211,9 +290,9 @@ Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::restore_replica(
   const fs::path path = get_path(shard, replica);
   if (::link(get_path(shard, previous).c_str(), path.c_str()) != 0)
     return make_system_error(concatenate("cannot create ", path));
-  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   if (!file) return make_system_error(concatenate("cannot open ", path));
-  return map_replica(file, map, shard);
+  return map_replica(std::move(file), map, shard);
 }
 
 void ReplicaFiles::remove_replicas_except(const std::vector<ReplicaReport>& kept_replicas) const {
@@ -221,21 +300,43 @@ void ReplicaFiles::remove_replicas_except(const std::vector<ReplicaReport>& kept
   for (const ReplicaReport& kept : kept_replicas)
     kept_paths.insert(get_path(kept.shard, kept.replica));
   for (const fs::path& path : list_replica_paths(directory_)) {
-    if (!kept_paths.contains(path)) ::unlink(path.c_str());
+    if (kept_paths.contains(path)) continue;
+    const FileDescriptor file = open_for_reading(path);
+    ::unlink(path.c_str());
+    // A restored replica has a second link.
+    struct stat status = {};
+    if (const std::optional<ReplicaHeader> header = read_header(file);
+        header && ::fstat(file.get(), &status) == 0 && status.st_nlink == 0) {
+      SessionRecord::remove_if_unused(get_record_user(file.get()), header->instance_id);
+    }
   }
 }
 
 Status ReplicaFiles::save_snapshot(const fs::path& snapshot_directory) const {
   if (!load_map()) return {};
-  Status status = copy_directory(directory_, snapshot_directory);
+  Status status = copy_directory(directory_, snapshot_directory, /*is_new_snapshot=*/true);
   if (!status) std::ignore = remove_replica_directory(snapshot_directory);
   return status;
 }
 
 Status ReplicaFiles::consume_snapshot(const fs::path& snapshot_directory) const {
+  RACKPOOL_ASSIGN(snapshot_id, find_unused_snapshot_id(snapshot_directory));
   if (!load_map() && ReplicaFiles(snapshot_directory).load_map())
-    RACKPOOL_TRY(copy_directory(snapshot_directory, directory_));
+    RACKPOOL_TRY(copy_directory(snapshot_directory, directory_, /*is_new_snapshot=*/false));
   RACKPOOL_TRY(daemon::create_private_directory(directory_));
+  if (snapshot_id) {
+    for (const fs::path& path : list_replica_paths(snapshot_directory)) {
+      if (const FileDescriptor file = open_for_reading(path); read_header(file))
+        RACKPOOL_TRY(open_session_record(file));
+    }
+    remove_obsolete_records(::geteuid());
+    RACKPOOL_TRY(store_generation_record(::geteuid(),
+                                         {.instance_id = *snapshot_id,
+                                          .generation = GenerationRecord::kRetiredGeneration,
+                                          .token_bound = read_clock_token(),
+                                          .pool_path = directory_},
+                                         /*is_durable=*/true));
+  }
   return remove_replica_directory(snapshot_directory);
 }
 

@@ -1,5 +1,10 @@
 // A device's memory: a directory on a tmpfs, with the latest adopted map and one sparse file for
 // each replica. It outlives the device's process, and a snapshot of it outlives a reboot.
+//
+// An older copy of a replica is consistent in itself, so two records outside it reveal its age:
+// 1. A replica is current only if its SessionRecord exists and has counted no later change.
+// 2. A snapshot holds only current replicas, and restores their SessionRecords once. A retired
+//    GenerationRecord under the snapshot's random id prevents a second use.
 #pragma once
 
 #include <filesystem>
@@ -19,14 +24,16 @@ class ReplicaFiles {
   [[nodiscard]] std::optional<ShardMap> load_map() const;
   [[nodiscard]] Status save_map(const ShardMap& map) const;
 
-  // Returns the undamaged replicas of the pool of `map`, with their positions.
+  // Returns the undamaged and current replicas of the pool of `map`, with their positions.
   [[nodiscard]] std::vector<ReplicaReport> list_replicas(const ShardMap& map) const;
+  [[nodiscard]] std::vector<std::filesystem::path> list_stale_paths() const;
   // Returns zeroed and allocated memory. Fails with `full` if it does not fit.
   [[nodiscard]] Result<std::unique_ptr<shard::ReplicaMemory>> create_replica(
       const ShardMap& map, ShardId shard, ReplicaId replica) const;
   // Gives the memory of `previous` the further id `replica`.
   [[nodiscard]] Result<std::unique_ptr<shard::ReplicaMemory>> restore_replica(
       const ShardMap& map, ShardId shard, ReplicaId previous, ReplicaId replica) const;
+  // It also removes their SessionRecords.
   void remove_replicas_except(const std::vector<ReplicaReport>& kept_replicas) const;
 
   // Durably copies the directory, which no process uses, unless it has no map.

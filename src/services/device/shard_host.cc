@@ -31,6 +31,8 @@ void log_changes(const ShardMap* previous, const ShardMap& map) {
 
 ShardHost::ShardHost(ShardHostOptions options)
     : options_(std::move(options)), files_(options_.memory_directory) {
+  for (const std::filesystem::path& path : files_.list_stale_paths())
+    spdlog::warn("{} counts as lost: its session record is newer or missing", path.native());
   if (std::optional<ShardMap> map = files_.load_map()) {
     saved_map_ = std::make_shared<const ShardMap>(std::move(*map));
     state_ = {.map = saved_map_, .saved_replicas = files_.list_replicas(*saved_map_)};

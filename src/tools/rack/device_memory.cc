@@ -94,6 +94,7 @@ Status save_device_snapshots(const RackLayout& rack) {
 Status erase_device_memory(const RackLayout& rack, std::uint32_t device_id) {
   RACKPOOL_TRY(device::remove_replica_directory(rack.get_device_snapshot(device_id)));
   if (!is_memory_present(rack)) return {};
+  device::ReplicaFiles(rack.get_device_memory(device_id)).remove_replicas_except({});
   return device::remove_replica_directory(rack.get_device_memory(device_id));
 }
 
