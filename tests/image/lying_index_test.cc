@@ -148,7 +148,9 @@ TEST_F(LyingIndexTest, WrongModeAloneIsRejectedAndTheIndexIsNotUsedAgain) {
   std::vector<TarEntry> entries = own_.entries;
   entries[1].mode = 04755;
   const auto reference = push_indexed_image("app", {own_}, {{TestLayer(entries)}});
+  hold_blob(own_.digest);
   std::optional<Chain> chain = start_image(0, reference).value();
+  release_blobs();
   EXPECT_THAT(wait_until_verified(0, *chain), FailsWith(ErrorCode::corrupt));
 
   // Without the layer and the pool's mark, only the node remembers the rejection.

@@ -44,10 +44,10 @@ class ParallelDownloadTest : public ClientFixture {
     return {};
   }
 
-  std::future<Status> start_download(const MockServer& server) {
+  std::future<Status> start_download(const MockServer& server, const BlobSink& on_bytes = {}) {
     // The first call constructs the client, which both threads use.
     get_client();
-    return std::async(std::launch::async, [&] { return stream_blob(server); });
+    return std::async(std::launch::async, [&, on_bytes] { return stream_blob(server, on_bytes); });
   }
 
   std::uint64_t get_received_bytes() { return get_client().get_counters().blob_bytes; }
@@ -180,8 +180,13 @@ TEST_F(ParallelDownloadTest, ReplacesAStalledPartBeforeTheStallTimeout) {
     }
     return response;
   });
-  auto result = start_download(server);
-  EXPECT_TRUE(wait_until([&] { return get_received_bytes() == 5 * kPartBytes + 5'000; }));
+  std::atomic<std::size_t> delivered_bytes = 0;
+  auto result = start_download(server, [&](Bytes bytes) {
+    delivered_bytes += bytes.size();
+    return Status{};
+  });
+  EXPECT_TRUE(wait_until(
+      [&] { return get_received_bytes() == 5 * kPartBytes + 5'000 && delivered_bytes == 45'000; }));
   while (result.wait_for(10ms) != std::future_status::ready) clock_.advance_time(1s);
   EXPECT_THAT(result.get(), IsOk());
   EXPECT_THAT(server.list_requests(), ::testing::Contains(::testing::Truly([](const auto& request) {

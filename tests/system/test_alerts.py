@@ -4,6 +4,8 @@ import json
 import re
 import subprocess
 
+import pytest
+
 import test_native_failover
 from rack_driver import SOURCE_DIRECTORY, wait_until
 
@@ -65,6 +67,7 @@ def run_rule_tests(directory, tests):
     subprocess.run(["promtool", "test", "rules", path], check=True)
 
 
+@pytest.mark.cores(2)
 def test_each_alert_fires_only_beyond_its_threshold(make_rack, tmp_path):
     rack = make_rack(1, "32MiB", devices=3, pool_threads=1)
     assert set(re.findall(r"alert: (\w+)", RULE_FILE.read_text())) == {*CASES, "RackPoolHostSilent"}

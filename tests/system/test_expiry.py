@@ -23,6 +23,7 @@ def has_value(rack, key, **options):
     return result.returncode == 0
 
 
+@pytest.mark.deadline
 @pytest.mark.parametrize("transport", ["file", "tcp", "native"])
 def test_value_expires_on_every_node_within_a_second_of_its_time(make_rack, transport):
     rack = make_rack(2, "256MiB", None, transport=transport)

@@ -118,7 +118,9 @@ def test_revocation_ends_the_connections_of_that_token(gateway):
 def test_values_expire_on_every_node(gateway):
     writer, reader = gateway.connect(), gateway.connect(node=1)
     start_time = time.monotonic()
-    writer.run_pipeline([("SET", "a", 1, "PX", 300), ("INCR", "a"), ("SET", "b", 1, "PX", 60_000),
+    replies = writer.run_pipeline([("SET", "a", 1, "PX", 60_000), ("INCR", "a"), ("PTTL", "a")])
+    assert replies[1] == 2 and replies[2] > 0
+    writer.run_pipeline([("SET", "a", 1, "PX", 300), ("SET", "b", 1, "PX", 60_000),
                          ("PERSIST", "b"), ("SET", "c", 1), ("PEXPIRE", "c", 300)])
     wait_until(lambda: reader.call("MGET", "a", "b", "c") == [None, b"1", None])
     assert time.monotonic() - start_time >= 0.3

@@ -73,13 +73,14 @@ def test_metrics_port_in_use_fails_up(create_rack):
     rack.assert_removed()
 
 
+@pytest.mark.cores(2)
 def test_alerts_are_valid_and_documented(make_rack):
     rack = make_rack(1, "32MiB", devices=3, pool_threads=1)
     subprocess.run(["promtool", "check", "rules", PACKAGING / "alerts.yml"], check=True)
     alerts = (PACKAGING / "alerts.yml").read_text()
     manual = (SOURCE_DIRECTORY / "docs/monitoring.md").read_text()
-    metric_names = {name.partition("{")[0] for name in rack.get_metrics()}
-    assert set(re.findall(r"rackpool_\w+(?![\w*])", alerts)) <= metric_names
+    alert_metric_names = set(re.findall(r"rackpool_\w+(?![\w*])", alerts))
+    wait_until(lambda: alert_metric_names <= {key.partition("{")[0] for key in rack.get_metrics()})
     assert [name for name in re.findall(r"alert: (\w+)", alerts) if name not in manual] == []
 
 
