@@ -170,3 +170,13 @@ def test_failed_device_fences_no_node(tmp_path):
         {"type": "fault", "at_ms": 1500, "device": 0, "kind": "restart"}], "--devices", "3")
     assert report["starts"]["completed"] == 2
     assert str(tmp_path) not in Path("/proc/mounts").read_text()
+
+
+@pytest.mark.deadline
+def test_layer_is_not_fetched_again_after_a_device_is_erased(tmp_path):
+    report = run_replay(tmp_path, [
+        make_rack_record(2, 2500, 128 * MIB), *IMAGE, make_start(0, 0),
+        {"type": "fault", "at_ms": 2000, "device": 0, "kind": "erase"}, make_start(2100, 1),
+        {"type": "fault", "at_ms": 2400, "device": 0, "kind": "restart"}], "--devices", "3")
+    assert report["starts"]["completed"] == 2
+    assert report["fetch_ratio"] == 1
