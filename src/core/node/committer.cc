@@ -191,7 +191,7 @@ void Committer::attempt_first_writes(std::span<Publish> publishes) {
                !publish.commit.expected) {
       superseded_.emplace_back(std::exchange(*earlier, &publish.commit),
                                earlier - commits_.begin());
-    } else {
+    } else if (!RACKPOOL_MUTANT(supersede_across_conditional_write)) {
       waiting_hashes[bit] = true;
     }
   }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "simulator/campaign.h"
+#include "simulator/engine/hooks.h"
 #include "simulator/rack/rack.h"
 #include "simulator/run.h"
 
@@ -19,6 +20,7 @@ struct Features {
   bool reads_snapshots = true;
   bool checks_reads = true;
   bool has_devices = false;
+  const char* mutant = nullptr;
 };
 
 // The number in each of kKeys, which is 0 for an absent key, and its version.
@@ -46,6 +48,7 @@ using Writer = Status (*)(Session&, const Features&, std::size_t node_index, std
 using Checker = bool (*)(const Counters&);
 
 RunResult run_scenario(std::uint64_t seed, const Features& features, Writer write, Checker check) {
+  if (features.mutant != nullptr) set_mutant_enabled(features.mutant, true);
   const Configuration configuration{
       .seed = seed,
       .pool = {.pool_bytes = 64 * 4096,
@@ -151,6 +154,25 @@ bool has_no_duplicate_token(const Counters& counters) {
   return has_one_holder(counters) && (counters.numbers[2] == 0 || counters.numbers[3] == 0);
 }
 
+// Node 1 keeps erasing the key. The conditional write of node 0 may succeed, but is never its last.
+Status write_around_condition(Session& session, const Features& features, std::size_t node_index,
+                              std::uint64_t) {
+  if (node_index == 1) {
+    Write erase{.key = kKeys[0], .kind = Write::Kind::erase};
+    return session.put_atomic({&erase, 1});
+  }
+  constexpr std::array<std::uint64_t, 3> kNumbers{1, 2, 3};
+  std::array<Write, 3> writes{{{kKeys[0], get_bytes(kNumbers[0])},
+                               {kKeys[0], get_bytes(kNumbers[1]), kAbsent},
+                               {kKeys[0], get_bytes(kNumbers[2])}}};
+  if (Status status = session.put_batch(writes); !status && !has_error(status, ErrorCode::conflict))
+    return status;
+  Counters counters;
+  RACKPOOL_TRY(counters.load_values(session, features));
+  if (counters.numbers[0] == 0 || counters.numbers[0] == kNumbers[2]) return {};
+  return make_error(ErrorCode::corrupt, "an impossible state");
+}
+
 const auto kViolation = testing::EndsWith("an impossible state");
 
 TEST(OrderTest, SnapshotsSeeOrderedWritesInOrder) {
@@ -167,6 +189,14 @@ TEST(OrderTest, WritesStayInOrderAcrossShards) {
   EXPECT_THAT(list_violations({.orders_writes = false, .has_devices = true}, raise_in_order,
                               is_prefix_raised),
               testing::Contains(kViolation));
+}
+
+TEST(OrderTest, BatchAppliesWritesOfOneKeyInOrderAroundAConditionalWrite) {
+  const Checker accept_any_state = [](const Counters&) { return true; };
+  EXPECT_THAT(list_violations({}, write_around_condition, accept_any_state), testing::IsEmpty());
+  EXPECT_THAT(list_violations({.mutant = "supersede_across_conditional_write"},
+                              write_around_condition, accept_any_state),
+              testing::Contains(testing::HasSubstr("an impossible state")));
 }
 
 TEST(OrderTest, ChecksPreventWriteSkew) {
