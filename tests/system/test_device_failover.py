@@ -156,3 +156,32 @@ def test_container_keeps_reading_without_the_registry(make_rack, registry):
     assert container.returncode == 0
     assert rack.get_metrics()["rackpool_registry_blob_bytes_total"] == 0
     assert list_incarnations(rack) == incarnations
+
+
+@needs_root
+def test_containers_read_from_the_registry_after_a_lost_shard(make_rack, registry):
+    rack = start_devices(make_rack, 4)
+    files = [generate_bytes(4 << 20, seed) for seed in range(2)]
+    entries = [Entry(str(index), data) for index, data in enumerate(files)]
+    image = push_shell_image(registry, build_layer(entries, "none"))
+    container = start_shell(rack, image, "read line; sha256sum /0", node=0)
+    wait_for_repair(rack, 4)
+    rack.run_command("fault", "kill", "--pool")
+    # The root shard is on devices 0 and 1.
+    for device in (2, 3):
+        inject_device_fault(rack, "erase", device)
+    rack.run_command("fault", "restart", "--pool")
+    wait_until(lambda: get_status(rack)["pool"]["lost_shards"])
+    for node in range(2):
+        wait_until(lambda: "lost every copy" in rack.run_command(
+            "erase", "key", node=node, check=False).stderr)
+
+    output, _ = container.communicate(b"\n")
+    assert output.split()[:1] == [compute_sha256(files[0]).encode()]
+    output = rack.run_command("run", image, "--", "sha256sum", "/1", node=1).stdout
+    assert output.split()[0].decode() == compute_sha256(files[1])
+    assert rack.get_metrics()["rackpool_node_degraded"] == 1
+    address = (rack.directory / "nodes/0/metrics.address").read_text()
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{address}/healthz") as response:
+        assert response.read().startswith(b"degraded: ")

@@ -18,6 +18,12 @@ PoolProperties get_pool_properties(Session& session) {
           member.port.has_network_latency()};
 }
 
+Status check_no_shard_lost(Session& session) {
+  const Error* const loss = detail::Access::get_state(session).get_member().port.get_shard_loss();
+  if (loss == nullptr) return {};
+  return make_error(ErrorCode::unavailable, loss->message);
+}
+
 bool is_link_congested(Session& session, Duration min_round_trip) {
   // A preemption or a retransmission lengthens only one sample.
   constexpr int kSampleCount = 3;

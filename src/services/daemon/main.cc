@@ -22,6 +22,7 @@
 #include "core/base/standard_descriptors.h"
 #include "core/base/units.h"
 #include "core/node/access.h"
+#include "core/page_cache/pool_properties.h"
 #include "services/daemon/client.h"
 #include "services/daemon/disk_reserve.h"
 #include "services/daemon/gateway_metrics.h"
@@ -275,6 +276,7 @@ class Daemon {
   // Fails at once while the node is fenced.
   Status look_up_key() {
     RACKPOOL_ASSIGN(session, node_.open_session(Duration()));
+    RACKPOOL_TRY(page_cache::check_no_shard_lost(session));
     const Result<std::string> value = session.get_string({"rackpool", "health"});
     // A damaged bucket is the same for every node, and must not take them all out of service.
     if (value || has_error(value, ErrorCode::not_found) || has_error(value, ErrorCode::corrupt))

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/errors.h"
+#include "core/page_cache/pool_properties.h"
 #include "services/daemon/pool_status.h"
 #include "services/device/device_status.h"
 
@@ -175,8 +177,10 @@ void write_mount_counters(const mount::MountCounters& counters, MetricWriter& wr
 
 void write_core_metrics(Node& node, const PoolLocation& location, MetricWriter& writer) {
   // Health checks queue behind a scrape, which thus must not wait long for a silent pool.
-  const bool is_degraded = !run_with_timeout(
-      kProbeTimeout, [&node] { return node.open_session(Duration()).map([](const Session&) {}); });
+  const bool is_degraded = !run_with_timeout(kProbeTimeout, [&node]() -> Status {
+    RACKPOOL_ASSIGN(session, node.open_session(Duration()));
+    return page_cache::check_no_shard_lost(session);
+  });
   Result<Inspector> inspector = is_degraded
                                     ? open_inspector(location, std::chrono::milliseconds(250))
                                     : Inspector::open(location);

@@ -79,6 +79,12 @@ Status PoolAccess::run_in_session(const Operation& operation, Duration open_time
     session = std::move(*opened);
     properties_ = page_cache::get_pool_properties(*session);
   }
+  if (Status status = page_cache::check_no_shard_lost(*session); !status) {
+    // A loss is final, so no operation waits for a rejoin. Only a new session sees a new pool.
+    const std::lock_guard lock(mutex_);
+    fence_time_ = start_time - kRejoinTimeout;
+    return status;
+  }
   Status status = pause_deadline ? page_cache::run_with_pause_limit(
                                        *session, *pause_deadline - start_time, operation)
                                  : operation(*session);

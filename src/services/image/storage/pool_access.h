@@ -3,6 +3,7 @@
 // A fenced node waits 3 s for its rejoin, and is degraded from then until it has
 // rejoined. To a degraded node the pool is empty and full at once: lookups miss, inserts are
 // refused, and loads wait for nobody. Callers handle both already, and need no further case.
+// A node whose pool has lost a shard is degraded too.
 #pragma once
 
 #include <bit>
