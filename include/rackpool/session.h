@@ -196,8 +196,7 @@ class Session {
   // Fails as a whole only with `fenced`, or with `timeout` as described for ReadSection.
   [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
   // The same, but all results are those of one instant, also beside single puts and erases. It
-  // looks each key up at least twice. A key that is inserted and erased between the two is not
-  // noticed.
+  // looks each key up at least twice.
   [[nodiscard]] Status get_snapshot(std::span<Lookup> lookups);
   // Calls `visit` for each selected value, in no particular order, until it returns false. `visit`
   // runs outside the scan's read sections, so it may do I/O and use this session. A key that exists

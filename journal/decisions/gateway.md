@@ -33,9 +33,8 @@ cheaper, but lookups take 16% of the time at depth 16, and the system calls 66%.
 
 `get_batch` sees each atomic publish whole, but can see two single puts in the wrong order: the simulator's `OrderTest` finds that within
 100 seeds. `get_snapshot` also compares the other versions between two passes. It ignores atomic versions there, since a stream of `MSET`s
-would starve it, and `get_batch` has already validated them. Absent keys have no version, so an insert and an erase between the two passes
-go unnoticed. A wrong answer needs two absent keys and six writes that each fall between two particular loads. Excluding it would
-need a write for each `MGET` with a miss, or a counter that each erase raises.
+would starve it, and `get_batch` has already validated them. Absent keys have no version, so each erase raises a counter that the snapshot
+compares; see [the bug](../bugs/snapshot-missed-a-short-lived-key.md).
 
 An atomic erase publishes a version that has already expired, and erases it afterwards. An empty word in the transaction would have
 broken the proof of `BatchValidator` and the exports, which both rely on a new atomic version. If the writer dies in between, the

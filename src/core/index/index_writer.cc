@@ -55,7 +55,7 @@ void IndexWriter::grow_scratch(std::size_t commit_count) {
   steps_.reserve(count);
   last_steps_.reserve(2 * count);
   first_commits_.reserve(count);
-  operations_.reserve(count);
+  operations_.reserve(2 * count);
   lines_.resize(2 * count);
   words_.resize(kPairSlotCount * count);
   loads_.resize(count);
@@ -211,6 +211,7 @@ bool IndexWriter::is_key_lost(const Attempt& attempt) const {
 [[gnu::always_inline]] inline void IndexWriter::plan_changes(bool may_abort, bool is_atomic) {
   changes_.clear();
   overwritten_hashes_.clear();
+  operations_.clear();
   insert_conflict_count_ = 0;
   budget_.reset_timer();
   std::size_t conflict_count = 0;
@@ -224,7 +225,12 @@ bool IndexWriter::is_key_lost(const Attempt& attempt) const {
     if (commit.outcome == Outcome::retry) ++conflict_count;
     if (commit.outcome != Outcome::planned) continue;
     commit.outcome = Outcome::retry;
-    if (attempt.replaces_atomic_version) overwritten_hashes_.push_back(commit.probe.hash);
+    if (attempt.replaces_atomic_version) {
+      overwritten_hashes_.push_back(commit.probe.hash);
+    } else if (commit.is_value_erase()) {
+      operations_.push_back(
+          TransactionTable(port_, layout_).make_stripe_increment(commit.probe.hash));
+    }
     const PoolOffset offset = commit.probe.buckets.get_slot_offset(attempt.position);
     Slot word = commit.object.is_empty() ? Slot(layout_.get_empty_word(offset)) : commit.object;
     if (attempt.is_insert() && !is_atomic) word = word.to_tentative();
@@ -266,10 +272,26 @@ void IndexWriter::plan_batch(std::span<Commit* const> commits, bool may_abort) {
   }
 }
 
+void IndexWriter::commit_counted_erases(Appender& appender) {
+  // On several devices, one ordered request would take a round trip for each change of shard.
+  if (port_.has_shards()) {
+    port_.execute_unordered(operations_);
+    return appender.commit(changes_);
+  }
+  appender.send_deferred_lines();
+  operations_.insert(operations_.end(), changes_.begin(), changes_.end());
+  port_.execute(operations_);
+  std::ranges::copy(std::span(operations_).last(changes_.size()), changes_.begin());
+}
+
 void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_abort,
                                    Appender& appender) {
   plan_batch(commits, may_abort);
-  appender.commit(changes_);
+  if (operations_.empty()) [[likely]] {
+    appender.commit(changes_);
+  } else {
+    commit_counted_erases(appender);
+  }
   std::size_t insert_count = 0;
   for (std::size_t index = 0; index < changes_.size(); ++index) {
     const Attempt& attempt = attempts_[index];

@@ -58,6 +58,11 @@ struct Commit {
   bool needs_expired_version = false;
   // For `try_commit_in_order`: whether it may commit only after the previous one has.
   bool follows_previous = false;
+
+  // Also true for a check in a transaction.
+  [[nodiscard]] bool is_value_erase() const {
+    return object.is_empty() && probe.get_kind() == ObjectKind::value;
+  }
 };
 
 // Call it inside a read section. Any outcome but `committed` is valid only if `is_attached`
@@ -156,7 +161,8 @@ class IndexWriter {
   // Fills `attempts_`, in two round trips.
   void load_keys(std::span<Commit* const> commits);
   // Keeps the attempts that need a change, and fills `changes_` with one for each of them. Sets the
-  // outcome of the others.
+  // outcome of the others. Fills `operations_` with the stripe increments of the erases that
+  // `overwritten_hashes_` omits.
   void plan_changes(bool may_abort, bool is_atomic);
   // With the outcome `planned`, both set `attempt.position`.
   Commit::Outcome plan_change(Attempt& attempt, bool may_abort, bool is_atomic);
@@ -174,6 +180,8 @@ class IndexWriter {
 
   // Loads and plans `commits`, and counts the atomic versions that they replace.
   void plan_batch(std::span<Commit* const> commits, bool may_abort);
+  // Executes the stripe increments in `operations_`, and then `changes_`.
+  void commit_counted_erases(Appender& appender);
   // The stages of `try_commit_in_order`. The first fills `steps_` and `first_commits_`, and the
   // second places the tentative slots. The third returns the number of waves.
   void link_repeated_keys(std::span<Commit* const> commits);

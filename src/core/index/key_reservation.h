@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "core/index/index_writer.h"
 #include "core/index/slot.h"
 #include "core/membership/signal_board.h"
 
@@ -18,6 +19,9 @@ namespace rackpool {
 // One thread's access to the reservation word, for one commit after another.
 class KeyReservation {
  public:
+  // A filter with this bit also makes each erase of a value wait, whatever its key.
+  static constexpr std::uint64_t kAllErasesBit = std::uint64_t{1} << 31;
+
   KeyReservation(Port& port, const Layout& layout, const SectionTable& sections,
                  const SignalBoard& signals)
       : port_(port),
@@ -37,11 +41,16 @@ class KeyReservation {
       filter |= std::uint64_t{1} << (kKeyFilterBits + hash % kTenantFilterBits);
     }
     for (int shift = 16; shift < 36; shift += 5)
-      filter |= std::uint64_t{1} << (probe.hash >> shift) % kKeyFilterBits;
+      filter |= std::uint64_t{1} << (probe.hash >> shift) % std::countr_zero(kAllErasesBit);
     return filter;
   }
   [[nodiscard]] bool contains_key(std::uint64_t filter, const Probe& probe) const {
     return filter != 0 && (make_key_filter(probe) & ~filter) == 0;
+  }
+
+  [[nodiscard]] bool contains_commit(std::uint64_t filter, const Commit& commit) const {
+    return ((filter & kAllErasesBit) != 0 && commit.is_value_erase()) ||
+           contains_key(filter, commit.probe);
   }
 
   // Returns the filter of the keys that another writer has reserved, or zero.

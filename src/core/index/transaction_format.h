@@ -29,7 +29,8 @@ struct ChangeCounts {
   return later != earlier || later < kMinChangeCount;
 }
 
-// Each stripe is an overwrite count of the keys whose hash selects it.
+// Each stripe is an overwrite count of the keys whose hash selects it. It also rises before
+// each erase of a value, for AbsenceValidator.
 using OverwriteStripes =
     std::array<std::uint64_t, (kTransactionBytes - 2 * kLineBytes) / kWordBytes>;
 [[nodiscard]] constexpr std::size_t get_stripe_index(std::uint64_t key_hash) {

@@ -267,9 +267,7 @@ OverwriteStripes TransactionTable::load_overwrite_stripes() const {
 
 void TransactionTable::count_overwrites(std::span<const std::uint64_t> key_hashes) const {
   ArenaVector<WordOperation> additions;
-  const PoolOffset stripes = layout_.transactions + kStripesPosition;
-  for (const std::uint64_t hash : key_hashes)
-    additions.push_back({Kind::fetch_add, stripes + get_stripe_index(hash) * kWordBytes, 1});
+  for (const std::uint64_t hash : key_hashes) additions.push_back(make_stripe_increment(hash));
   additions.push_back(
       {Kind::fetch_add, get_counts_offset() + offsetof(ChangeCounts, overwrite_count), 1});
   port_.execute(additions);

@@ -77,6 +77,13 @@ class TransactionTable {
   // on `random`, so that it equals no count that a reader has loaded before the loss.
   void repair_counts(std::uint64_t random) const;
   [[nodiscard]] OverwriteStripes load_overwrite_stripes() const;
+  // It must be executed before each erase of the value with `key_hash`.
+  [[nodiscard]] WordOperation make_stripe_increment(std::uint64_t key_hash) const {
+    return {WordOperation::Kind::fetch_add,
+            layout_.transactions + transaction_format::kStripesPosition +
+                get_stripe_index(key_hash) * kWordBytes,
+            1};
+  }
   // Call it before a put or an erase replaces the atomic versions of the keys with `key_hashes`.
   void count_overwrites(std::span<const std::uint64_t> key_hashes) const;
   // Keeps new transactions from starting until their epoch has passed `last_epoch`, or until the

@@ -102,7 +102,7 @@ template <typename Attempt>
     std::uint64_t filter, std::span<Commit* const> commits) const {
   return filter != 0 && std::ranges::any_of(commits, [&](const Commit* commit) {
            return commit->probe.get_kind() == ObjectKind::value &&
-                  reservation_.contains_key(filter, commit->probe);
+                  reservation_.contains_commit(filter, *commit);
          });
 }
 
@@ -176,7 +176,7 @@ void Committer::attempt_first_writes(std::span<Publish> publishes) {
   const std::uint64_t reserved_filter = reservation_.get_foreign_filter();
   for (Publish& publish : publishes) {
     const Probe& probe = publish.commit.probe;
-    if (reservation_.contains_key(reserved_filter, probe)) {
+    if (reservation_.contains_commit(reserved_filter, publish.commit)) {
       if (!sections_.retains_references()) continue;
       deferred_filter_ = reserved_filter;
     }

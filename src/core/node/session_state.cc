@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/index/absence_validator.h"
 #include "core/index/batch_validator.h"
 #include "core/node/access.h"
 #include "core/node/retry_limit.h"
@@ -221,19 +222,25 @@ Status SessionState::get_batch(std::span<Lookup> lookups) {
 }
 
 // A valid pass has found the atomic versions that its keys had when it began. So have the other
-// versions that the previous pass has found too.
+// versions that the previous pass has found too. AbsenceValidator covers the absent keys.
 Status SessionState::get_snapshot(std::span<Lookup> lookups) {
   RACKPOOL_TRY(get_batch(lookups));
   if (lookups.size() <= 1) return {};
+  AbsenceValidator absences(member_->port, member_->layout, member_->runtime, lookups,
+                            known_stripes_);
   RetryLimit limit(member_->runtime, member_->layout, sections_);
   SnapshotReservation reservation(*member_);
   while (true) {
     const std::uint64_t previous_digest = reader_.get_trace().get_plain_digest();
     clear_outputs(lookups);
     RACKPOOL_TRY(get_batch(lookups));
-    if (reader_.get_trace().get_plain_digest() == previous_digest) return {};
+    const AbsenceValidator::Outcome outcome = absences.validate_pass();
+    if (!member_->port.confirm_round_trips()) return end_lookups(lookups, /*is_complete=*/false);
+    const bool is_unchanged = reader_.get_trace().get_plain_digest() == previous_digest &&
+                              outcome != AbsenceValidator::Outcome::changed;
+    if (is_unchanged && outcome == AbsenceValidator::Outcome::valid) return {};
     if (!limit.allows_retry()) return end_lookups(lookups, /*is_complete=*/false);
-    reservation.record_failure(lookups);
+    reservation.record_failure(lookups, is_unchanged);
   }
 }
 

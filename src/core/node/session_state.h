@@ -75,6 +75,8 @@ class SessionState : public ProcessLocalState<SessionState> {
   // As loaded before the current call, and whether they had changed then.
   ChangeCounts known_counts_;
   bool are_counts_changing_ = true;
+  // As last loaded by a snapshot.
+  OverwriteStripes known_stripes_{};
   // A call is timed whenever this count wraps.
   std::uint8_t call_count_ = UINT8_MAX;
   TimePoint call_start_time_;

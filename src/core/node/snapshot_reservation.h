@@ -18,15 +18,18 @@ class SnapshotReservation {
   SnapshotReservation(const SnapshotReservation&) = delete;
   ~SnapshotReservation() { reservation_.release_keys(); }
 
-  // Call it after each pass over `lookups` that differs from the previous one. Each reservation
-  // follows a period without one, in which the writers proceed.
-  void record_failure(std::span<const Lookup> lookups) {
+  // Call it after each pass over `lookups` that differs from the previous one, or `is_unchanged`
+  // but may have overlooked an erase. Each reservation follows a period without one, in which the
+  // writers proceed.
+  void record_failure(std::span<const Lookup> lookups, bool is_unchanged) {
     constexpr int kMinFailureCount = 4;
     constexpr int kReservedPassCount = 6;
     const PoolParameters& parameters = member_.layout.parameters;
     const TimePoint now = member_.runtime.get_time();
     if (reservation_.is_held()) failure_count_ = 0;
     if (failure_count_++ == 0) start_time_ = now;
+    if (is_unchanged && ++unchanged_count_ >= kMinFailureCount)
+      filter_ |= KeyReservation::kAllErasesBit;
     versions_.resize(lookups.size());
     for (std::size_t index = 0; index < lookups.size(); ++index) {
       const Lookup& lookup = lookups[index];
@@ -47,6 +50,7 @@ class SnapshotReservation {
   Member& member_;
   KeyReservation reservation_;
   int failure_count_ = 0;
+  int unchanged_count_ = 0;
   TimePoint start_time_{};
   std::vector<Version> versions_;
   std::uint64_t filter_ = 0;
