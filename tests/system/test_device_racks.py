@@ -1,6 +1,8 @@
 """Starting, stopping and inspecting a rack of several devices."""
 
+import os
 import shutil
+import signal
 import subprocess
 from contextlib import contextmanager
 
@@ -168,6 +170,32 @@ def test_two_old_memories_are_not_served(make_rack, tmp_path):
         subprocess.run(["mv", tmp_path / str(device), directory], check=True)
     rack.run_command("fault", "restart", "--pool")
     wait_for_lost_shard(rack, 1)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_device_that_left_before_a_power_failure_is_not_served(make_rack, signal_number):
+    rack = start_devices(make_rack, 3)
+    wait_for_repair(rack, 3)
+    rack.put_value("key", b"old")
+    status = rack.get_status()
+    process_id = status["devices"][1]["pid"]
+    os.kill(process_id, signal_number)
+    wait_until(lambda: not is_running(process_id))
+    wait_for_repair(rack, 2)
+    rack.put_value("key", b"new")
+    get_token = ("lock", "name", "--", "sh", "-c", "echo $RACKPOOL_FENCING_TOKEN")
+    token = int(rack.run_command(*get_token).stdout)
+    wait_until(lambda: (rack.directory / "nodes/device-0.map").read_bytes()
+               == (get_memory_directory(rack, 0) / "map").read_bytes())
+    rack.run_command("fault", "kill", "--pool")
+    for device in (0, 2):
+        inject_device_fault(rack, "erase", device)
+    rack.run_command("fault", "restart", "--pool")
+    wait_for_repair(rack, 3)
+    wait_for_nodes(rack, {"probe": b""})
+    assert rack.get_status()["pool"]["id"] != status["pool"]["id"]
+    assert rack.run_command("get", "key", check=False).stdout == b""
+    assert int(rack.run_command(*get_token).stdout) > token
 
 
 def test_pool_without_any_memory_is_replaced(make_rack):

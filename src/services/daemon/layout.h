@@ -118,6 +118,9 @@ struct RackLayout {
   [[nodiscard]] std::filesystem::path get_device_snapshot(std::uint32_t device_id) const {
     return get_device(device_id).directory += ".snapshot";
   }
+  [[nodiscard]] std::filesystem::path get_device_map_file(std::uint32_t device_id) const {
+    return get_device(device_id).directory += ".map";
+  }
 };
 
 }  // namespace rackpool::daemon

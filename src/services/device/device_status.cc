@@ -43,6 +43,7 @@ void describe_shards(const Responses& responses, const ShardMap& map, DeviceSetS
   status.is_available = std::ranges::all_of(map.chains, [&](const ReplicaChain& chain) {
     return is_running(chain.head) && (!chain.tail.exists() || is_running(chain.tail));
   });
+  status.has_running_shard = std::ranges::any_of(map.chains, is_running, &ReplicaChain::head);
   status.is_redundant = status.is_available && map.is_redundant();
   for (std::uint32_t shard = 0; shard < map.get_shard_count(); ++shard) {
     if (map.chains[shard].is_lost) status.lost_shards.push_back(shard);

@@ -36,6 +36,8 @@ struct DeviceSetStatus {
   // redundant if it can be, etcd has all its members, and every serving device reaches it.
   bool is_settled = false;
   std::vector<std::uint32_t> lost_shards;
+  // Without one, all shards may still be found lost, and the pool is then replaced.
+  bool has_running_shard = false;
 };
 
 [[nodiscard]] bool is_device_responding(const std::string& address,

@@ -139,6 +139,12 @@ std::vector<ReplicaPlan> MapPlanner::plan_replicas(bool uses_any_device) const {
 
 // A device with an old disk may have a map of an earlier pool, whose versions are unrelated.
 std::optional<DeviceId> select_newest_map(const RackView& view) {
+  // After a power failure of all devices, only the maps on their disks are left.
+  if (std::ranges::none_of(view.reports, [](const std::optional<DeviceReport>& report) {
+        return report && (report->has_adopted_map || !report->saved_replicas.empty());
+      })) {
+    return std::nullopt;
+  }
   std::optional<DeviceId> best_device;
   std::tuple<std::size_t, std::size_t, std::uint64_t> best_rank;
   for (const std::optional<DeviceReport>& report : view.reports) {

@@ -4,6 +4,8 @@
 
 #include "core/base/errors.h"
 #include "core/pool/creation/shard_plan.h"
+#include "services/support/file_replacement.h"
+#include "services/support/files.h"
 
 namespace rackpool::device {
 namespace {
@@ -33,7 +35,15 @@ ShardHost::ShardHost(ShardHostOptions options)
     : options_(std::move(options)), files_(options_.memory_directory) {
   for (const std::filesystem::path& path : files_.list_stale_paths())
     spdlog::warn("{} counts as lost: its session record is newer or missing", path.native());
-  if (std::optional<ShardMap> map = files_.load_map()) {
+  std::optional<ShardMap> map = files_.load_map();
+  if (Result<ShardMap> persisted =
+          ShardMap::decode(to_bytes(daemon::read_file(options_.map_file).value_or("")));
+      persisted && persisted->device_count == options_.device_count &&
+      (!map || (persisted->geometry.pool_id == map->geometry.pool_id &&
+                persisted->version > map->version))) {
+    map = std::move(*persisted);
+  }
+  if (map) {
     saved_map_ = std::make_shared<const ShardMap>(std::move(*map));
     state_ = {.map = saved_map_, .saved_replicas = files_.list_replicas(*saved_map_)};
   }
@@ -119,6 +129,18 @@ void ShardHost::remove_unused_files() {
   report.replicas.insert(report.replicas.end(), report.saved_replicas.begin(),
                          report.saved_replicas.end());
   files_.remove_replicas_except(report.replicas);
+}
+
+void ShardHost::persist_map() {
+  const State state = get_state();
+  if (state.server == nullptr || state.map == persisted_map_) return;
+  const std::vector<std::byte> bytes = state.map->encode();
+  const Status status =
+      replace_file(options_.map_file, {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
+                   Durability::power_loss);
+  if (status) persisted_map_ = state.map;
+  if (!std::exchange(has_persist_error_, !status) && !status)
+    spdlog::error("cannot write the shard map to the disk: {}", status.error().message);
 }
 
 std::shared_ptr<const ShardMap> ShardHost::add_to_report(DeviceReport& report) const {

@@ -10,6 +10,9 @@ namespace rackpool::device {
 
 struct ShardHostOptions {
   std::filesystem::path memory_directory;
+  // A copy of the latest map on a disk. After a power failure, it proves that a device which failed
+  // or stopped earlier is no longer a member of its shards.
+  std::filesystem::path map_file;
   // For a new pool.
   PoolOptions pool;
   std::uint32_t device_count = 0;
@@ -33,6 +36,8 @@ class ShardHost final : public ReplicaHost {
 
   // Frees the memory of the replicas that have ended. For the controller's thread.
   void remove_unused_files();
+  // Writes a newly adopted map to `map_file`. For a thread of its own, since it waits for the disk.
+  void persist_map();
   // Sets the map's fields and both lists of replicas, and returns the adopted map or null.
   std::shared_ptr<const ShardMap> add_to_report(DeviceReport& report) const;
 
@@ -51,6 +56,9 @@ class ShardHost final : public ReplicaHost {
   const ReplicaFiles files_;
   // The map that an earlier process saved, or null.
   std::shared_ptr<const ShardMap> saved_map_;
+  // For `persist_map`: the latest map that it wrote, and whether its latest write failed.
+  std::shared_ptr<const ShardMap> persisted_map_;
+  bool has_persist_error_ = false;
   // Serialises adoptions, and guards `is_replaced_`.
   std::mutex adoption_mutex_;
   bool is_replaced_ = false;

@@ -65,6 +65,7 @@ class RunningDevice final : public DeviceProcess {
     pool.is_remote = true;
     host_ = std::make_unique<ShardHost>(ShardHostOptions{
         .memory_directory = rack.get_device_memory(settings_.device_id),
+        .map_file = rack.get_device_map_file(settings_.device_id),
         .pool = pool,
         .device_count = static_cast<std::uint32_t>(addresses_.size()),
         .start_server = [this](const ShardMap& map) -> auto& { return server_->start_shards(map); },
@@ -152,6 +153,10 @@ class RunningDevice final : public DeviceProcess {
     start_thread("device-control", [this] {
       if (controller_->run_step(get_view())) return Duration();
       host_->remove_unused_files();
+      return kControllerInterval;
+    });
+    start_thread("device-map", [this] {
+      host_->persist_map();
       return kControllerInterval;
     });
     if (!supervisor_) return;

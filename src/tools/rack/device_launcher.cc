@@ -132,7 +132,7 @@ Status wait_for_pool(const RackLayout& rack, const Process& first_process,
   const auto update_status = [&] { status = get_checked(device::query_devices(location)); };
   RACKPOOL_TRY(wait_until_ready(rack, first_process, rack.get_device(0), "the pool", [&] {
     update_status();
-    return status.is_available || !status.lost_shards.empty();
+    return status.is_available || (!status.lost_shards.empty() && status.has_running_shard);
   }));
   const TimePoint deadline = std::chrono::steady_clock::now() + kCopyTimeout;
   while (status.lost_shards.empty() && !status.is_settled &&

@@ -100,8 +100,10 @@ Status erase_device_memory(const RackLayout& rack, std::uint32_t device_id) {
 
 Status remove_device_memory(const RackLayout& rack) {
   if (!has_device_memory(rack)) return {};
-  for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id)
+  for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id) {
     RACKPOOL_TRY(erase_device_memory(rack, id));
+    ::unlink(rack.get_device_map_file(id).c_str());
+  }
   const fs::path directory = rack.directory / read_memory_link(rack);
   ::umount2(directory.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
   ::rmdir(directory.c_str());
