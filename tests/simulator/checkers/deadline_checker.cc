@@ -34,7 +34,23 @@ void DeadlineChecker::end_impairment(NodeId node_id) {
 void DeadlineChecker::extend_failover(Duration end_time) {
   if (failover_end_ < scheduler_.get_time() - lease_duration_)
     failover_start_ = scheduler_.get_time();
+  total_failover_duration_ += end_time - std::max(failover_end_, scheduler_.get_time());
   machine_stall_end_ = failover_end_ = end_time;
+}
+
+Duration DeadlineChecker::get_serving_time() const {
+  return std::max(failover_end_, scheduler_.get_time()) - total_failover_duration_;
+}
+
+bool DeadlineChecker::wait_for_serving_time(Duration duration, Duration timeout) {
+  const Duration end_time = get_serving_time() + duration;
+  const Duration start_time = scheduler_.get_time();
+  while (get_serving_time() < end_time) {
+    const Duration remaining_time = end_time - get_serving_time();
+    if (scheduler_.get_time() - start_time + remaining_time > timeout) return false;
+    scheduler_.sleep_for(remaining_time);
+  }
+  return true;
 }
 
 void DeadlineChecker::begin_join(NodeId node_id) {
@@ -46,7 +62,7 @@ bool DeadlineChecker::check_fenced(Incarnation incarnation, Duration failure_tim
     return node.is_attached && node.attach_time <= failure_time &&
            node.is_healthy_since(failure_time);
   });
-  if (!is_enabled_ || !has_healthy_node || failover_end_ > failure_time) return false;
+  if (!is_enabled_ || !has_healthy_node) return false;
   RACKPOOL_COUNT_CASE("deadlines.fence");
   if (!fences_.is_revoked(incarnation)) {
     recorder_.report_violation("deadlines", format_incarnation(incarnation), " failed at ",
@@ -66,7 +82,8 @@ bool DeadlineChecker::check_fenced(Incarnation incarnation, Duration failure_tim
       nodes_, [&](const NodeHealth& node) { return node.last_impairment_start <= failure_time; });
 }
 
-void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_time) {
+void DeadlineChecker::check_detached(Incarnation incarnation, Duration failure_time,
+                                     Duration resume_time) {
   const NodeHealth& node = nodes_[to_integer(get_node_id(incarnation))];
   const bool has_peer = std::ranges::any_of(nodes_, [&](const NodeHealth& peer) {
     // The port word of a node behind a cut link stays attached until its revocation.
@@ -74,13 +91,12 @@ void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_ti
     return &peer != &node &&
            (port.state == PortState::attached || peer.port_change_time >= resume_time);
   });
-  const Duration failure_time = resume_time - lease_duration_;
   const bool has_healthy_peer = std::ranges::any_of(nodes_, [&](const NodeHealth& peer) {
     return peer.is_attached && peer.attach_time <= failure_time &&
            peer.is_healthy_since(failure_time);
   });
   if (!is_enabled_ || (has_peer && !has_healthy_peer) || !node.is_healthy_since(resume_time) ||
-      node.last_clock_fault_end >= node.attach_time || failover_end_ > failure_time) {
+      node.last_clock_fault_end >= node.attach_time) {
     return;
   }
   RACKPOOL_COUNT_CASE("deadlines.detachment_after_pause");

@@ -13,6 +13,8 @@ class DeadlineChecker final : public PoolObserver {
                   FenceChecker& fences, Duration lease_duration, Duration sealing_deadline,
                   bool is_enabled);
 
+  [[nodiscard]] bool is_enabled() const { return is_enabled_; }
+
   // Impairments nest. An impaired node may be fenced, and is not relied on to fence others. With
   // `affects_clock` it may also fence healthy nodes.
   void begin_impairment(NodeId node_id, bool affects_clock = false);
@@ -24,18 +26,23 @@ class DeadlineChecker final : public PoolObserver {
   // Calls may wait for a failover from now until `end_time`. That delays sealings and fences, but
   // excuses no fence.
   void extend_failover(Duration end_time);
+  // The virtual time less that of all failovers. The deadlines of leases are measured in it.
+  [[nodiscard]] Duration get_serving_time() const;
+  // Sleeps for `duration` of serving time. Returns false, possibly early, if that takes more than
+  // `timeout` of virtual time.
+  bool wait_for_serving_time(Duration duration, Duration timeout = Duration::max());
 
   // The node's next incarnation counts its first lease from now, which is before its attach.
   void begin_join(NodeId node_id);
 
-  // Called `lease_duration` after `failure_time`, when `incarnation` has been unable to renew its
-  // lease ever since. Returns whether a healthy node was there to meet the deadline, and no other
-  // node has failed since, so that the recovery must be complete too.
+  // Called `lease_duration` of serving time after `failure_time`, when `incarnation` has been
+  // unable to renew its lease ever since. Returns whether a healthy node was there to meet the
+  // deadline, and no other node has failed since, so that the recovery must be complete too.
   bool check_fenced(Incarnation incarnation, Duration failure_time);
   // Called shortly after `incarnation` resumed from a pause of more than `lease_duration` that
   // ended at `resume_time`. It may stay attached only if it has peers, and all of them were
-  // impaired too.
-  void check_detached(Incarnation incarnation, Duration resume_time);
+  // impaired too since `failure_time`, which is at least that much serving time earlier.
+  void check_detached(Incarnation incarnation, Duration failure_time, Duration resume_time);
   // Called when an object that `incarnation` linked at `link_time` leaves its fault box.
   void check_sealed(Incarnation incarnation, Duration link_time);
 
@@ -74,6 +81,8 @@ class DeadlineChecker final : public PoolObserver {
   // Of the latest series of failovers that are less than `lease_duration` apart.
   Duration failover_start_ = Duration::min();
   Duration failover_end_ = Duration::min();
+  // Up to `failover_end_`, which may be in the future.
+  Duration total_failover_duration_{};
   bool is_enabled_;
   std::vector<NodeHealth> nodes_;
 };

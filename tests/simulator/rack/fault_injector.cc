@@ -166,11 +166,9 @@ void FaultInjector::wait_while_failed(NodeId id, Duration duration) {
   const Incarnation incarnation = rack_.get_incarnation(id);
   const Duration failure_time = world_.scheduler.get_time();
   const bool is_attached = world_.pool.get_device().load_port(id).state == PortState::attached;
-  if (is_attached && duration >= options_.lease_duration) {
-    world_.scheduler.sleep_for(options_.lease_duration);
-    if (world_.deadlines.check_fenced(incarnation, failure_time)) {
-      world_.blocks.check_rolled_back(incarnation);
-    }
+  if (is_attached && world_.deadlines.wait_for_serving_time(options_.lease_duration, duration) &&
+      world_.deadlines.check_fenced(incarnation, failure_time)) {
+    world_.blocks.check_rolled_back(incarnation);
   }
   world_.scheduler.sleep_for(failure_time + duration - world_.scheduler.get_time());
 }
@@ -201,14 +199,20 @@ void FaultInjector::pause_node(NodeId id, Duration duration) {
   NodeProcess& process = rack_.get_process(id);
   const Incarnation incarnation = rack_.get_incarnation(id);
   const bool has_joined = process.node != nullptr;
+  const auto get_failover_duration = [this] {
+    return world_.scheduler.get_time() - world_.deadlines.get_serving_time();
+  };
+  const Duration initial_failover_duration = get_failover_duration();
   process.process.is_paused = true;
   wait_while_failed(id, duration);
+  const Duration failover_duration = get_failover_duration() - initial_failover_duration;
   world_.scheduler.resume_process(process.process);
   // The margin covers the clock's drift.
-  if (!has_joined || duration < options_.lease_duration * 21 / 20) return;
-  start_task([this, incarnation, resume_time = world_.scheduler.get_time()] {
-    world_.scheduler.sleep_for(options_.renew_deadline / 3);
-    world_.deadlines.check_detached(incarnation, resume_time);
+  if (!has_joined || duration - failover_duration < options_.lease_duration * 21 / 20) return;
+  start_task([this, incarnation, failover_duration, resume_time = world_.scheduler.get_time()] {
+    world_.deadlines.wait_for_serving_time(options_.renew_deadline / 3);
+    world_.deadlines.check_detached(
+        incarnation, resume_time - options_.lease_duration - failover_duration, resume_time);
   });
 }
 

@@ -87,13 +87,18 @@ void Rack::run_node(NodeProcess& process) {
     world_.deadlines.begin_join(id);
     return world_.pool.open_fabric();
   };
+  // With several devices, the close of a crashed predecessor's connection may arrive late.
+  const Duration max_conflict_time =
+      world_.deadlines.get_serving_time() + configuration.pool.lease_duration;
   while (!process.is_leaving) {
+    const bool may_conflict =
+        world_.devices && (!world_.deadlines.is_enabled() ||
+                           world_.deadlines.get_serving_time() <= max_conflict_time);
     Result<Node> node =
         detail::Access::join(open_fabric, process.runtime, options, configuration.tuning);
     if (!node) {
-      // With several devices, the close of a crashed predecessor's connection may arrive late.
       if (node.error().code != ErrorCode::unavailable &&
-          !(world_.devices && node.error().code == ErrorCode::conflict)) {
+          !(may_conflict && node.error().code == ErrorCode::conflict)) {
         world_.recorder.report_violation("error_codes", "join: ", node.error().describe());
       }
       world_.scheduler.sleep_for(4 * configuration.pool.tick_interval);

@@ -589,6 +589,18 @@ TEST(Regression, APageInsertRetriesOutsideAnyReadSection) {
 }
 
 // A ticker that has just joined counts epochs, so random runs rarely need a backup scan.
+TEST(Regression, ABackupScanFencesInTimeWhileTheClockOfTheTickerIsSlow) {
+  expect_detection("skip_backup_scan", {}, [](Scenario& scenario) {
+    scenario.set_clock_rate(0, 40);
+    scenario.sleep_for(100ms);
+    scenario.pause_node(2);
+    scenario.sleep_for(2s);
+    scenario.require_condition(
+        scenario.get_device().load_port(NodeId{2}).state != PortState::attached,
+        "node 2 is still attached after lease_duration");
+  });
+}
+
 TEST(Regression, ABackupScanFollowsAnExpiryWithinHalfOfTheSlack) {
   expect_detection("skip_backup_scan", {}, [](Scenario& scenario) {
     scenario.run_client(1, [&](Client&, Member& member) {
