@@ -52,10 +52,9 @@ def test_rack_keeps_every_promise(tmp_path, transport, node_count):
 
 @pytest.mark.cores(6)
 def test_rack_of_several_devices_keeps_every_promise(tmp_path):
-    """A node records its own wild stores and stuck reader, which a failover may postpone."""
-    expect_pass(tmp_path / "report.json", "--nodes", min(8, 2 * CORE_COUNT), "--devices", 4,
-                "--duration", "15s", "--operations-per-s", OPERATIONS_PER_S // 4, "--faults",
-                "kill,pause,stall,cut,delay,leave,whole-rack,pool-restart,device")
+    report = expect_pass(tmp_path / "report.json", "--nodes", min(8, 2 * CORE_COUNT), "--devices",
+                         4, "--duration", "15s", "--operations-per-s", OPERATIONS_PER_S // 4)
+    assert [kind for kind, count in report["faults"].items() if count == 0] == ["executor"]
 
 
 @pytest.mark.parametrize("transport", ["file", "tcp"])

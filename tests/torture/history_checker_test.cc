@@ -21,6 +21,14 @@ class FenceTest : public HistoryTest {
       sample.variant = 1;
     }
   }
+
+  void add_failover(Timestamp start, Timestamp end, Timestamp steal_time = 0) {
+    Record& record = add_record(RecordKind::fault_began, start, end);
+    record.subject = records_.size() - 1;
+    record.variant = static_cast<std::uint8_t>(FaultKind::device);
+    record.incarnation = Incarnation::none;
+    record.value = steal_time * kMillisecond;
+  }
 };
 
 TEST_F(FenceTest, AcceptsAndMeasuresTimelyFence) {
@@ -65,6 +73,28 @@ TEST_F(FenceTest, DeadlineRestartsAfterOutageOfWholeRack) {
   records_.pop_back();
   add_revocation(0, 7200);
   EXPECT_EQ(check_history().get_result(Check::fence_deadline).violation_count, 1);
+}
+
+TEST_F(FenceTest, FailoverExtendsTheDeadlineByItsDuration) {
+  add_samples();
+  add_fault(FaultKind::kill, 0, 1000, 5000);
+  add_failover(1500, 2000);
+  add_revocation(0, 3500);
+  expect_no_violation();
+  records_.pop_back();
+  add_revocation(0, 3600);
+  EXPECT_EQ(check_history().get_result(Check::fence_deadline).violation_count, 1);
+}
+
+TEST_F(FenceTest, RejectsFailoverOfMoreThanTwoSecondsUnlessAllDevicesRestart) {
+  add_failover(1000, 3000);
+  add_failover(4000, 6500, /*steal_time=*/500);
+  add_fault(FaultKind::pool_restart, 0, 7000, 7900);
+  expect_no_violation();
+  add_failover(8000, 10'501, /*steal_time=*/500);
+  expect_violation(Check::liveness);
+  add_fault(FaultKind::pool_restart, 0, 9000, 9500);
+  expect_no_violation();
 }
 
 TEST_F(FenceTest, RejectsFenceOfHealthyNode) {

@@ -8,6 +8,8 @@
 namespace rackpool::torture {
 namespace {
 
+constexpr Timestamp kMaxFailoverNs = 2'000'000'000;
+
 // A fence may precede its observation, but not the last sign of life.
 Timestamp get_earliest_fence_time(const IncarnationFacts& facts) {
   const Timestamp last_seen = std::max(facts.revoked_after, facts.last_answer.start);
@@ -215,9 +217,29 @@ class FenceChecker {
   std::map<Timestamp, Timestamp> failovers_;
 };
 
+// A restart of all devices is a second failure, for which no duration is promised.
+void check_failover_duration(const Timeline& timeline, const Fault& failover, Report& report) {
+  const Timestamp duration = failover.injection_end - failover.injection_start - failover.steal_ns;
+  const auto is_concurrent_restart = [&](const Fault& fault) {
+    return fault.kind == FaultKind::pool_restart &&
+           fault.injection_start <= failover.injection_end &&
+           fault.heal_end >= failover.injection_start;
+  };
+  if (duration <= kMaxFailoverNs ||
+      std::ranges::any_of(timeline.get_faults(), is_concurrent_restart))
+    return;
+  report.add_violation(
+      Check::liveness,
+      fmt::format("calls waited for {} ms, excluding steal time, after the device fault at {}",
+                  duration / 1'000'000, format_timestamp(failover.injection_start)));
+}
+
 }  // namespace
 
 void check_fences(const Timeline& timeline, Duration lease_duration, Report& report) {
+  for (const Fault& fault : timeline.get_faults()) {
+    if (fault.kind == FaultKind::device) check_failover_duration(timeline, fault, report);
+  }
   FenceChecker checker(timeline, lease_duration, report);
   for (const auto& [incarnation, facts] : timeline.get_incarnations()) {
     if (facts.has_joined) checker.check_incarnation(incarnation, facts);

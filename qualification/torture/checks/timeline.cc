@@ -143,6 +143,7 @@ void Timeline::add_fault_record(const Record& record) {
   fault.incarnation = record.incarnation;
   fault.injection_start = record.start;
   fault.injection_end = record.end;
+  if (fault.kind == FaultKind::device) fault.steal_ns = static_cast<Timestamp>(record.value);
   // A fenced node may rejoin while it issues wild stores, so each incarnation has its own record.
   if (fault.kind == FaultKind::scribble) get_facts(record).scribbles.push_back(entry->second);
 }

@@ -44,6 +44,8 @@ struct Fault {
   Timestamp injection_end = kMaxTimestamp;
   Timestamp heal_start = kMaxTimestamp;
   Timestamp heal_end = kMaxTimestamp;
+  // Of a device fault: the steal time of all cores between `injection_start` and `injection_end`.
+  std::int64_t steal_ns = 0;
 };
 
 class Timeline {

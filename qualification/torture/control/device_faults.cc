@@ -1,9 +1,12 @@
 #include "qualification/torture/control/device_faults.h"
 
 #include <algorithm>
+#include <future>
+#include <numeric>
 
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
+#include "qualification/load/steal_monitor.h"
 #include "rackpool/pool.h"
 #include "services/device/device_status.h"
 #include "services/device/replica_files.h"
@@ -18,6 +21,11 @@ constexpr Duration kRepairTimeout = 60s;
 
 std::filesystem::path get_old_memory_directory(const daemon::RackLayout& rack) {
   return rack.get_device_memory_link() / "old";
+}
+
+Duration read_total_steal_time() {
+  const std::vector<Duration> steal_times = read_steal_times();
+  return std::reduce(steal_times.begin(), steal_times.end());
 }
 
 }  // namespace
@@ -102,20 +110,22 @@ Status DeviceFaults::run_fault(std::string_view kind) {
                 .subject = random_(),
                 .kind = RecordKind::fault_began,
                 .variant = static_cast<std::uint8_t>(FaultKind::device)};
+  const Duration initial_steal_time = read_total_steal_time();
   RACKPOOL_TRY(inject_fault(kind, device_id));
-  const auto wait_for_failover = [&] {
+  auto failover = std::async(std::launch::async, [&] {
     // It reads from every shard, and fails only if all devices are restarted meanwhile.
     std::ignore =
         inspector.estimate_index_usage().and_then([&](auto) { return inspector.get_status(); });
     record.end = get_timestamp();
+    record.value = (read_total_steal_time() - initial_steal_time).count();
     history_.append(record);
-  };
+  });
   lock.unlock();
-  if (!is_short) wait_for_failover();
+  if (!is_short) failover.wait();
   std::this_thread::sleep_for(duration);
   lock.lock();
   RACKPOOL_TRY(end_fault(kind, device_id));
-  if (is_short) wait_for_failover();
+  failover.get();
   return wait_for_pool(/*needs_all_copies=*/true);
 }
 

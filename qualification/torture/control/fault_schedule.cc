@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
+#include <set>
 
 #include "core/base/errors.h"
 #include "qualification/torture/checks/history_checker.h"
@@ -12,6 +14,20 @@
 namespace rackpool::torture {
 
 using namespace std::chrono_literals;
+
+namespace {
+
+bool has_fault_record(const std::filesystem::path& path, std::uintmax_t offset, FaultKind kind) {
+  std::ifstream file(path, std::ios::binary);
+  file.seekg(static_cast<std::streamoff>(offset - (offset % sizeof(Record))));
+  for (Record record; file.read(reinterpret_cast<char*>(&record), sizeof(record));) {
+    if (record.kind == RecordKind::fault_began && static_cast<FaultKind>(record.variant) == kind)
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 FaultSchedule::FaultSchedule(Context context, const FaultOptions& options)
     : context_(std::move(context)),
@@ -51,7 +67,26 @@ Status FaultSchedule::run(Duration duration) {
     RACKPOOL_TRY(inject_single_fault());
   }
   next_executor_fault_ = kMaxTimestamp;
-  return wait_for_fault_ends();
+  RACKPOOL_TRY(wait_for_fault_ends());
+  for (pending_kinds_ = list_skipped_kinds();
+       !pending_kinds_.empty() && get_timestamp() < deadline + kMaxCallDuration.count();) {
+    RACKPOOL_TRY(wait_until(get_timestamp() + Duration(100ms).count()));
+    RACKPOOL_TRY(inject_single_fault());
+    RACKPOOL_TRY(wait_for_fault_ends());
+    if (pending_kinds_.empty()) pending_kinds_ = list_skipped_kinds();
+  }
+  return {};
+}
+
+std::vector<FaultKind> FaultSchedule::list_skipped_kinds() {
+  std::set<FaultKind> kinds;
+  for (const FaultCommand& command : fault_commands_) kinds.insert(command.kind);
+  // The latest command comes first, since a long run has discarded its old records.
+  for (; !fault_commands_.empty(); fault_commands_.pop_back()) {
+    const auto& [kind, path, offset] = fault_commands_.back();
+    if (kinds.contains(kind) && has_fault_record(path, offset, kind)) kinds.erase(kind);
+  }
+  return {kinds.begin(), kinds.end()};
 }
 
 Status FaultSchedule::wait_for_fault_ends() {
@@ -93,7 +128,8 @@ Status FaultSchedule::inject_single_fault() {
   std::vector<std::uint32_t> victims = list_victims();
   if (pending_kinds_.empty()) return {};
   const FaultKind kind = pending_kinds_.back();
-  if (kind == FaultKind::scribble || kind == FaultKind::stuck_reader) {
+  const bool is_injected_by_node = kind == FaultKind::scribble || kind == FaultKind::stuck_reader;
+  if (is_injected_by_node) {
     // These need an attached node.
     const Timestamp settle_start = get_timestamp() - pool_.renew_deadline.count();
     std::erase_if(victims, [&](std::uint32_t node) {
@@ -102,6 +138,12 @@ Status FaultSchedule::inject_single_fault() {
   }
   if (victims.empty()) return {};
   pending_kinds_.pop_back();
+  if (is_injected_by_node) {
+    const auto path = get_node_history_path(context_.history_directory, victims[0]);
+    std::error_code error;
+    fault_commands_.push_back({kind, path, std::filesystem::file_size(path, error)});
+    if (error) return make_error(ErrorCode::io_error, path.string() + ": " + error.message());
+  }
   context_.supervisor.send_command(victims[0], NodeCommand::burst);
   std::this_thread::sleep_for(random_.draw_between(1ms, 5ms));
   const Duration delay =

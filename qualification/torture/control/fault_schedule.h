@@ -45,6 +45,9 @@ class FaultSchedule {
   [[nodiscard]] Status wait_until(Timestamp time, const std::function<bool()>& is_done = {});
   [[nodiscard]] Status wait_for_fault_ends();
   [[nodiscard]] Status inject_single_fault();
+  // Nodes inject and record wild stores and stuck readers themselves, and a node that is detached
+  // or fails first skips the command. Returns the kinds that no node is known to have injected.
+  [[nodiscard]] std::vector<FaultKind> list_skipped_kinds();
   // Fails a quarter of the nodes at once, among them the ticking node and one that is recovering.
   [[nodiscard]] Status fail_quarter_rack(bool may_retry = true);
   [[nodiscard]] Status fail_whole_rack();
@@ -62,6 +65,13 @@ class FaultSchedule {
   [[nodiscard]] Duration draw_fatal_duration();
   [[nodiscard]] Duration draw_duration(FaultKind kind);
 
+  struct FaultCommand {
+    FaultKind kind;
+    std::filesystem::path history_path;
+    // The size of the node's history before the command.
+    std::uintmax_t history_bytes;
+  };
+
   Context context_;
   FaultOptions options_;
   PoolOptions pool_;
@@ -71,6 +81,8 @@ class FaultSchedule {
   std::vector<FaultKind> fatal_kinds_;
   // The kinds that come next. Each round is a permutation, so a short run uses every kind.
   std::vector<FaultKind> pending_kinds_;
+  // The commands since the last call of list_skipped_kinds.
+  std::vector<FaultCommand> fault_commands_;
   std::uint64_t round_count_ = 0;
   std::uint64_t outage_count_ = 0;
   std::uint64_t executor_fault_count_ = 0;

@@ -60,6 +60,7 @@ enum class RecordKind : std::uint8_t {
   revoked,
   // variant: FaultKind. subject: fault id. The change took place between `start` and `end`.
   // outcome: `unknown` if the record only accounts for a fence, and is not counted as a fault.
+  // value: for a device fault, the steal time of all cores in that interval, in nanoseconds.
   fault_began,
   fault_ended,
   // value: wait status. outcome: `ok` if the supervisor requested the exit.
