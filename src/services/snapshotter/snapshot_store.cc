@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "services/snapshotter/id_maps.h"
 #include "services/snapshotter/record_migration.h"
@@ -287,7 +288,7 @@ ChainUsage SnapshotStore::get_chain_usage() {
     auto tree = get_mounted_tree(record);
     if (!tree) continue;
     if (const auto layers = find_lower_layers(record); layers && layers->pool_record)
-      tree->chain_id = decode_digest(layers->pool_record->chain_id());
+      tree->chain_id = decode_digest(get_checked(layers->pool_record).chain_id());
     usage.mounted_trees.insert(*tree);
   }
   return usage;
