@@ -113,7 +113,7 @@ def test_lost_shards_are_named_and_no_key_is_absent(make_rack, tmp_path):
 
     # A node that has rejoined before the loss was known is fenced once more.
     wait_until(lambda: names_lost_shard(rack.run_command("put", "new-key", input=b"", check=False)))
-    for command in (["check"], ["repair"], ["erase", next(iter(values))]):
+    for command in (["check"], ["repair"], ["list"], ["erase", next(iter(values))]):
         result = rack.run_command(*command, check=False)
         assert names_lost_shard(result), result.stderr
     results = {key: rack.run_command("get", key, check=False) for key in values}
@@ -122,7 +122,7 @@ def test_lost_shards_are_named_and_no_key_is_absent(make_rack, tmp_path):
 
     export_path = tmp_path / "export"
     result = rack.run_command("export", export_path, check=False)
-    assert result.returncode == EXIT_CORRUPT, result.stderr
+    assert names_lost_shard(result), result.stderr
     # Segments are chosen at random, so all values may have been in the lost shard.
     if survivors:
         new_rack = make_rack(2, "128MiB")
@@ -244,6 +244,13 @@ def test_pool_serves_without_the_operators_etcd_and_refills_it(make_rack, tmp_pa
             assert not any(list_fields(rack, "has_etcd_member"))
             assert_values(rack, values)
         rack.run_command("down", reap_timeout=0)
+
+
+@needs_root
+def test_up_names_an_unreachable_etcd(create_rack):
+    with enter_network_namespace():
+        create_rack().expect_error(EXIT_UNAVAILABLE, "no device reaches etcd", "up", devices=3,
+                                   pool_size="128MiB", pool_threads=1, etcd="http://127.0.0.1:1")
 
 
 @needs_root

@@ -69,7 +69,8 @@ Result<std::span<const ScanEntry>> read_scan_step(detail::SessionState& session,
   return unexpired_entries;
 }
 
-tl::unexpected<Error> make_scan_error(std::string_view damaged_count) {
+tl::unexpected<Error> make_scan_error(const Port& port, std::string_view damaged_count) {
+  if (const Error* const loss = port.get_shard_loss()) return tl::unexpected(*loss);
   return make_error(ErrorCode::corrupt,
                     concatenate("the scan found ", damaged_count,
                                 " damaged values or index buckets; `rackpool check` lists them"));
@@ -183,7 +184,7 @@ Status Session::scan(const ScanOptions& options,
     RACKPOOL_TRY(state_->check_process());
   }
   if (scanner.get_damaged_count() == 0) return {};
-  return make_scan_error(std::to_string(scanner.get_damaged_count()));
+  return make_scan_error(member.port, std::to_string(scanner.get_damaged_count()));
 }
 
 // A cursor is twice the next bucket, plus one once damage has been found.
@@ -195,7 +196,7 @@ Result<std::uint64_t> Session::resume_scan(const ScanOptions& options, std::uint
   Member& member = state_->get_member();
   ValueScanner scanner(member.port, member.layout, options);
   scanner.skip_to_bucket(cursor / 2);
-  if (scanner.is_finished() && cursor % 2 != 0) return make_scan_error("some");
+  if (scanner.is_finished() && cursor % 2 != 0) return make_scan_error(member.port, "some");
   std::vector<ScanEntry> unexpired_entries;
   bool should_continue = true;
   for (int step = 0; step < kMaxStepCount && should_continue && !scanner.is_finished(); ++step) {

@@ -130,10 +130,16 @@ Status wait_for_pool(const RackLayout& rack, const Process& first_process,
   constexpr Duration kCopyTimeout = std::chrono::seconds(60);
   device::DeviceSetStatus status;
   const auto update_status = [&] { status = get_checked(device::query_devices(location)); };
-  RACKPOOL_TRY(wait_until_ready(rack, first_process, rack.get_device(0), "the pool", [&] {
+  Status readiness = wait_until_ready(rack, first_process, rack.get_device(0), "the pool", [&] {
     update_status();
     return status.is_available || (!status.lost_shards.empty() && status.has_running_shard);
-  }));
+  });
+  if (has_error(readiness, ErrorCode::unavailable) &&
+      std::ranges::none_of(status.devices, &device::DeviceStatus::reaches_etcd)) {
+    return make_error(ErrorCode::unavailable,
+                      "no device reaches etcd, so " + readiness.error().message);
+  }
+  RACKPOOL_TRY(readiness);
   const TimePoint deadline = std::chrono::steady_clock::now() + kCopyTimeout;
   while (status.lost_shards.empty() && !status.is_settled &&
          std::chrono::steady_clock::now() < deadline) {
