@@ -41,6 +41,7 @@ now adopts no peer's map while it sees an outdated store.
 
 Members on the first three devices only would stop failovers after two permanent failures among four devices,
 although the data had been repaired in between. So a device without a member replaces a silent one after 1 s.
+It joins as a learner, which keeps the voters at three: see [the bug](../bugs/one-device-destroyed-the-etcd-quorum.md).
 
 ## Decisions without a leader
 

@@ -29,6 +29,8 @@ std::size_t append_response(char* data, std::size_t /*unit*/, std::size_t size, 
   return size;
 }
 
+json parse_header(const json& response) { return response.at("header"); }
+
 // The gateway omits each field that has its type's default value.
 std::string parse_range(const json& response) {
   std::ignore = response.at("header");
@@ -41,7 +43,8 @@ std::string parse_range(const json& response) {
 std::vector<EtcdMember> parse_members(const json& response) {
   std::vector<EtcdMember> members;
   for (const json& member : response.at("members"))
-    members.push_back({member.at("ID"), member.at("peerURLs").at(0)});
+    members.push_back(
+        {member.at("ID"), member.at("peerURLs").at(0), member.value("isLearner", false)});
   return members;
 }
 
@@ -139,17 +142,27 @@ Result<std::string> EtcdClient::compare_and_swap(const std::string& key,
                      });
 }
 
+Status EtcdClient::check_endpoint() {
+  RACKPOOL_TRY(call_method("maintenance/status", json::object(), parse_header));
+  return {};
+}
+
 Result<std::vector<EtcdMember>> EtcdClient::list_members() {
   return call_method("cluster/member/list", json::object(), parse_members);
 }
 
-Result<std::vector<EtcdMember>> EtcdClient::add_member(const std::string& peer_url) {
-  return call_method("cluster/member/add", {{"peerURLs", json::array({peer_url})}}, parse_members);
+Result<std::vector<EtcdMember>> EtcdClient::add_learner(const std::string& peer_url) {
+  return call_method("cluster/member/add",
+                     {{"peerURLs", json::array({peer_url})}, {"isLearner", true}}, parse_members);
+}
+
+Status EtcdClient::promote_learner(const std::string& id) {
+  RACKPOOL_TRY(call_method("cluster/member/promote", {{"ID", id}}, parse_header));
+  return {};
 }
 
 Status EtcdClient::remove_member(const std::string& id) {
-  RACKPOOL_TRY(call_method("cluster/member/remove", {{"ID", id}},
-                           [](const json& response) { return response.at("header"); }));
+  RACKPOOL_TRY(call_method("cluster/member/remove", {{"ID", id}}, parse_header));
   return {};
 }
 

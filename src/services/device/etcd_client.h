@@ -24,6 +24,8 @@ struct EtcdMember {
   // Decimal.
   std::string id;
   std::string peer_url;
+  // A learner does not count towards the quorum.
+  bool is_learner = false;
 };
 
 // Each call makes one attempt at one endpoint, and a failed change may still take effect. After a
@@ -43,10 +45,14 @@ class EtcdClient {
                                                      const std::string& expected_value,
                                                      const std::string& new_value);
 
+  // Succeeds if the endpoint serves requests, also as a learner.
+  [[nodiscard]] Status check_endpoint();
   // The list of one member, which may be outdated.
   [[nodiscard]] Result<std::vector<EtcdMember>> list_members();
-  // Returns the resulting members.
-  [[nodiscard]] Result<std::vector<EtcdMember>> add_member(const std::string& peer_url);
+  // Returns the resulting members. Fails if the cluster already has a learner.
+  [[nodiscard]] Result<std::vector<EtcdMember>> add_learner(const std::string& peer_url);
+  // Makes the learner `id` a voter. Fails until it has caught up, and once it has been removed.
+  [[nodiscard]] Status promote_learner(const std::string& id);
   [[nodiscard]] Status remove_member(const std::string& id);
 
  private:

@@ -34,6 +34,10 @@ bool is_first_spare(const RackView& view) {
          }) == 0;
 }
 
+std::size_t count_voters(const std::vector<EtcdMember>& members) {
+  return std::ranges::count(members, false, &EtcdMember::is_learner);
+}
+
 std::vector<std::string> make_arguments(const EtcdSupervisorOptions& options,
                                         const std::vector<std::string>& peer_urls,
                                         const std::string& own_peer_url) {
@@ -131,7 +135,7 @@ EtcdSupervisor::EtcdSupervisor(EtcdSupervisorOptions options, Clock& clock)
 void EtcdSupervisor::add_to_report(DeviceReport& report) const {
   const std::lock_guard lock(mutex_);
   report.generation = generation_;
-  report.has_etcd_member = static_cast<bool>(member_);
+  report.has_etcd_member = member_ && !learner_id_;
   report.is_etcd_member_current = member_ && is_member_current_;
 }
 
@@ -147,7 +151,8 @@ void EtcdSupervisor::stop_member() {
   std::swap(member, member_);
 }
 
-Status EtcdSupervisor::start_member(const std::vector<std::string>& peer_urls, bool is_founder) {
+Status EtcdSupervisor::start_member(const std::vector<std::string>& peer_urls,
+                                    std::optional<std::string> learner_id) {
   std::error_code error;
   fs::remove_all(options_.directory / "data", error);
   if (error) {
@@ -157,11 +162,12 @@ Status EtcdSupervisor::start_member(const std::vector<std::string>& peer_urls, b
   }
   std::vector<std::string> arguments = make_arguments(options_, peer_urls, own_peer_url_);
   arguments.push_back(concatenate("--initial-cluster-token=", generation_.number));
-  arguments.push_back(concatenate("--initial-cluster-state=", is_founder ? "new" : "existing"));
+  arguments.push_back(concatenate("--initial-cluster-state=", learner_id ? "existing" : "new"));
   RACKPOOL_ASSIGN(member, spawn_member(arguments, options_.directory / "etcd.log"));
   spdlog::info("started an etcd member of generation {:x}", generation_.number);
   const std::lock_guard lock(mutex_);
   member_ = std::move(member);
+  learner_id_ = std::move(learner_id);
   is_member_current_ = has_member_answered_ = false;
   member_time_ = clock_.get_time();
   if (is_paused_) member_.send_signal(SIGSTOP);
@@ -181,7 +187,7 @@ void EtcdSupervisor::adopt_generation(const RackView& view, const EtcdGeneration
   peer_urls.reserve(generation.founder_ids.size());
   for (std::size_t device = 0; device < generation.founder_ids.size(); ++device)
     peer_urls.push_back(options_.addresses.at(device).get_etcd_peer_url());
-  if (const Status status = start_member(peer_urls, true); !status)
+  if (const Status status = start_member(peer_urls, std::nullopt); !status)
     spdlog::error("cannot start etcd: {}", status.error().message);
 }
 
@@ -212,39 +218,59 @@ void EtcdSupervisor::declare_generation_if_needed(const RackView& view) {
   adopt_generation(view, generation);
 }
 
-const EtcdMember* EtcdSupervisor::find_failed_member(const RackView& view,
-                                                     const std::vector<EtcdMember>& members) const {
-  for (std::uint32_t device = 0; device < view.get_device_count(); ++device) {
-    const auto member = std::ranges::find(members, options_.addresses[device].get_etcd_peer_url(),
-                                          &EtcdMember::peer_url);
-    if (member != members.end() && view.get_silence(DeviceId{device}) >= kMemberFailureTimeout)
-      return &*member;
-  }
-  return nullptr;
+// After a cut, this device's own silence counters alone would remove a healthy member.
+bool EtcdSupervisor::has_member_failed(const RackView& view, const EtcdMember& member) const {
+  const auto address =
+      std::ranges::find(options_.addresses, member.peer_url, &DeviceAddress::get_etcd_peer_url);
+  const std::size_t device = address - options_.addresses.begin();
+  const auto reports_silence = [&](const DeviceReport& report) {
+    return device < report.silence_ms.size() &&
+           std::chrono::milliseconds(report.silence_ms[device]) >= kMemberFailureTimeout;
+  };
+  return reports_silence(view.get_own_report()) && count_reports(view, reports_silence) >= 2;
 }
 
 Status EtcdSupervisor::join_cluster(const RackView& view) {
   client_.set_endpoints(list_etcd_endpoints(view, options_.addresses));
   RACKPOOL_ASSIGN(members, client_.list_members());
-  const auto own_member = std::ranges::find(members, own_peer_url_, &EtcdMember::peer_url);
-  if (own_member != members.end()) {
+  bool had_voter = false;
+  if (const auto own_member = std::ranges::find(members, own_peer_url_, &EtcdMember::peer_url);
+      own_member != members.end()) {
     RACKPOOL_TRY(client_.remove_member(own_member->id));
-  } else if (!is_first_spare(view)) {
-    return {};
-  } else if (members.size() >= kEtcdMemberCount) {
-    const EtcdMember* const failed_member = find_failed_member(view, members);
-    if (failed_member == nullptr) return {};
-    RACKPOOL_TRY(client_.remove_member(failed_member->id));
+    had_voter = !own_member->is_learner;
+    members.erase(own_member);
   }
-  RACKPOOL_ASSIGN(new_members, client_.add_member(own_peer_url_));
+  if (!had_voter && !is_first_spare(view)) return {};
+  if (const auto learner = std::ranges::find_if(members, &EtcdMember::is_learner);
+      learner != members.end()) {
+    if (!has_member_failed(view, *learner)) return {};
+    return client_.remove_member(learner->id);
+  }
+  if (count_voters(members) >= kEtcdMemberCount) {
+    const auto failed_voter = std::ranges::find_if(
+        members, [&](const EtcdMember& member) { return has_member_failed(view, member); });
+    if (failed_voter == members.end()) return {};
+    RACKPOOL_TRY(client_.remove_member(failed_voter->id));
+  }
+  // `members` may be outdated by now. In `new_members`, the number of voters can only fall until
+  // this learner is promoted or removed. The next call removes a learner that is not started.
+  RACKPOOL_ASSIGN(new_members, client_.add_learner(own_peer_url_));
+  const auto learner = std::ranges::find(new_members, own_peer_url_, &EtcdMember::peer_url);
+  if (learner == new_members.end() || count_voters(new_members) >= kEtcdMemberCount) return {};
   std::vector<std::string> peer_urls;
   peer_urls.reserve(new_members.size());
   for (const EtcdMember& member : new_members) peer_urls.push_back(member.peer_url);
-  return start_member(peer_urls, false);
+  return start_member(peer_urls, learner->id);
 }
 
 // A member that was removed while it was starting or paused may never learn of that.
 void EtcdSupervisor::check_member(const RackView& view) {
+  // A leader that has not yet applied the addition would promote a learner that has not started.
+  if (learner_id_ && own_client_.check_endpoint()) {
+    client_.set_endpoints(list_etcd_endpoints(view, options_.addresses));
+    // A learner refuses linearizable reads, so the read below shows whether this has taken effect.
+    std::ignore = client_.promote_learner(*learner_id_);
+  }
   const bool is_current = own_client_.load_value("/rackpool").has_value();
   const TimePoint now = clock_.get_time();
   next_check_time_ = now + (is_current ? kMemberCheckInterval : kHeartbeatInterval);
@@ -258,6 +284,7 @@ void EtcdSupervisor::check_member(const RackView& view) {
     stop_member();
   const std::lock_guard lock(mutex_);
   is_member_current_ = is_current;
+  if (is_current) learner_id_.reset();
 }
 
 void EtcdSupervisor::run_step(const RackView& view) {

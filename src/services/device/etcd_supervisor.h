@@ -6,6 +6,9 @@
 //    that of a silent device.
 // 3. Otherwise device 0 declares a new generation, which needs a report of every device. Each
 //    generation has its own key, which the controller fills from the devices' own maps.
+// 4. The cluster has at most three voters. A member joins as a learner, of which etcd allows one,
+// so
+//    no other voter is added between the addition of that learner and its promotion.
 #pragma once
 
 #include "services/device/etcd_client.h"
@@ -47,7 +50,7 @@ class EtcdSupervisor {
   EtcdSupervisor(EtcdSupervisorOptions options, Clock& clock);
 
   void run_step(const RackView& view);
-  // Sets `generation`, `has_etcd_member` and `is_etcd_member_current`.
+  // Sets `generation`, `has_etcd_member` and `is_etcd_member_current`. A learner is not reported.
   void add_to_report(DeviceReport& report) const;
   // Stops or continues the member, for an injected cut.
   void set_paused(bool is_paused);
@@ -57,10 +60,11 @@ class EtcdSupervisor {
   void declare_generation_if_needed(const RackView& view);
   void check_member(const RackView& view);
   [[nodiscard]] Status join_cluster(const RackView& view);
-  // Returns the member that this device should replace, if any.
-  [[nodiscard]] const EtcdMember* find_failed_member(const RackView& view,
-                                                     const std::vector<EtcdMember>& members) const;
-  [[nodiscard]] Status start_member(const std::vector<std::string>& peer_urls, bool is_founder);
+  // Returns whether the device of `member` is silent towards this device and another one.
+  [[nodiscard]] bool has_member_failed(const RackView& view, const EtcdMember& member) const;
+  // `learner_id` is nullopt for a founder.
+  [[nodiscard]] Status start_member(const std::vector<std::string>& peer_urls,
+                                    std::optional<std::string> learner_id);
   void stop_member();
 
   const EtcdSupervisorOptions options_;
@@ -78,10 +82,12 @@ class EtcdSupervisor {
   TimePoint progress_time_;
   // Since a device last reached the store.
   unsigned declaration_count_ = 0;
-  // Only the thread of `run_step` changes the first two.
+  // Only the thread of `run_step` changes the first three.
   mutable std::mutex mutex_;
   EtcdGeneration generation_;
   ChildProcess member_;
+  // The id of `member_`, until it has answered as a voter.
+  std::optional<std::string> learner_id_;
   bool is_member_current_ = false;
   bool is_paused_ = false;
 };
