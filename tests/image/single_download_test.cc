@@ -122,6 +122,7 @@ TEST_F(SingleDownloadTest, AccessToLayersOfAnotherRepositoryIsCheckedConcurrentl
   constexpr std::size_t kLayerCount = 20;
   start_rack(1);
   std::vector<TestLayer> layers;
+  layers.reserve(kLayerCount);
   for (std::size_t index = 0; index < kLayerCount; ++index)
     layers.emplace_back(std::vector{make_file(std::to_string(index), "contents")});
   ASSERT_THAT(get_store().pull({"a", registry_.push_image("base", layers)}), IsOk());
