@@ -90,6 +90,7 @@ class StoreFixture : public ::testing::Test {
   Status verify_refetched_files(const Chain& chain, const TestLayer& layer) const;
   // Fails the test unless the pool then lacks every content page of every table on any node's disk.
   void evict_all_pages();
+  [[nodiscard]] std::vector<Digest> list_content_pages() const;
   void inject_fault(std::size_t index, LinkFault fault);
   [[nodiscard]] static bool wait_until(const std::function<bool()>& condition);
 
@@ -107,8 +108,6 @@ class StoreFixture : public ::testing::Test {
   std::deque<std::unique_ptr<Store>> stores_;
 
  private:
-  [[nodiscard]] std::vector<Digest> list_content_pages() const;
-
   std::uint64_t blob_bytes_at_eviction_ = 0;
 };
 

@@ -44,7 +44,18 @@ bool is_inconclusive(const Failure& failure) {
          (failure.error.code == ErrorCode::io_error && failure.is_setup_error);
 }
 
-void record_answer(const Endpoint& endpoint, const Failure& failure, RegistryAnswers& answers) {
+// Some registries answer 404 for a repository that the credentials may not read.
+bool is_registry_denial(const Endpoint& endpoint, const Failure& failure) {
+  return !endpoint.is_mirror && !endpoint.descriptor_url &&
+         (failure.error.code == ErrorCode::access_denied ||
+          (failure.error.code == ErrorCode::not_found && failure.status >= 400));
+}
+
+void record_answer(const Endpoint& endpoint, const Failure& failure,
+                   const RepositoryRequest& request) {
+  if (request.selection) request.selection->is_denied |= is_registry_denial(endpoint, failure);
+  if (!request.answers) return;
+  RegistryAnswers& answers = *request.answers;
   const bool is_missing = failure.error.code == ErrorCode::not_found;
   const bool is_registry = !endpoint.is_mirror && !endpoint.descriptor_url;
   answers.has_outage |= failure.is_server_down;
@@ -108,7 +119,15 @@ struct Client::State {
         return result;
       }
       if (status == 200) request.needs_new_token = false;
+      if (status == 429) record_answer(endpoint, result.error(), request);
       request.download.select_head_method(false);
+      // Some registries refuse only HEAD, so an answer to GET replaces the denial. An outage does
+      // not.
+      if (is_registry_denial(endpoint, result.error())) {
+        Attempt<void> get_result = endpoint_client.attempt_request(endpoint, request);
+        return !get_result && get_result.error().error.code == ErrorCode::io_error ? result
+                                                                                   : get_result;
+      }
     }
     return endpoint_client.attempt_request(endpoint, request);
   }
@@ -147,7 +166,7 @@ struct Client::State {
           attempt_methods(endpoint, request, attempt_count % 2 == 1, max_attempt_count > 1);
       if (!result && request.download.simplify_request(result.error().status))
         result = endpoint_client.attempt_request(endpoint, request);
-      if (!result && request.answers) record_answer(endpoint, result.error(), *request.answers);
+      if (!result) record_answer(endpoint, result.error(), request);
       const bool has_progressed = request.download.get_delivered_bytes() > delivered_bytes;
       const bool is_stalled =
           !result &&
@@ -539,14 +558,19 @@ Status Client::stream_blob(const Repository& repository, const Keychain& keychai
     return state_->fetch_blob(repository, keychain, blob, download, stop_token, /*is_probe=*/false,
                               retries_mirrors, selection);
   };
+  std::atomic<bool> is_part_denied{false};
   const auto fetch_once = [&](const Endpoint& endpoint, BlobDownload& download,
                               const std::stop_token& part_stop_token) {
-    return state_->endpoint_client.attempt_request(
+    Attempt<void> result = state_->endpoint_client.attempt_request(
         endpoint,
         {repository, keychain, "blobs/" + blob.digest.to_string(), download, part_stop_token});
+    if (!result && is_registry_denial(endpoint, result.error())) is_part_denied = true;
+    return result;
   };
-  return state_->parallel_downloader.stream_blob(
+  Status status = state_->parallel_downloader.stream_blob(
       {blob.size, fetch_with_retries, fetch_once, selection}, sink, stop_token);
+  if (selection != nullptr) selection->is_denied |= is_part_denied;
+  return status;
 }
 
 Status Client::stream_blob_range(const Repository& repository, const Keychain& keychain,

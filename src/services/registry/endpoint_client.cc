@@ -79,7 +79,6 @@ Failure classify_status(const HttpResponse& response, const std::string& origin)
 Failure classify_transport_failure(const HttpOutcome& outcome, const std::string& origin) {
   Failure failure{{ErrorCode::io_error, origin + ": " + outcome.failure_message}, Scope::attempt};
   failure.is_header_timeout = outcome.is_header_timeout;
-  if (outcome.failure == TransportFailure::cancelled) failure.scope = Scope::call;
   if (outcome.failure == TransportFailure::certificate) {
     failure.scope = Scope::endpoint;
     failure.is_setup_error = true;
@@ -91,10 +90,13 @@ Failure classify_transport_failure(const HttpOutcome& outcome, const std::string
 
 // `outcome` has a transport failure or a status other than 2xx.
 Failure classify_outcome(const HttpOutcome& outcome, const std::string& origin) {
-  const bool has_response = outcome.failure == TransportFailure::none;
+  // A 4xx status is the server's answer even if the body is truncated or stalls.
+  const bool has_response =
+      outcome.failure == TransportFailure::none || outcome.response.status / 100 == 4;
   Failure failure = has_response ? classify_status(outcome.response, origin)
                                  : classify_transport_failure(outcome, origin);
   if (has_response) failure.status = outcome.response.status;
+  if (outcome.failure == TransportFailure::cancelled) failure.scope = Scope::call;
   failure.is_server_down = has_response ? failure.status >= 500 : failure.scope == Scope::attempt;
   failure.max_idle_duration = outcome.max_idle_duration;
   return failure;
@@ -240,6 +242,9 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
     authorization.reset();
   }
   std::optional<Reply> refusal;
+  // Whether the endpoint has refused a password or a new token. An outage of a later request must
+  // not hide that. A cached token may merely have expired.
+  bool is_denied = false;
   for (int authentication_count = 0;;) {
     if (challenge) {
       auto answer =
@@ -251,7 +256,8 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
         authorizations_.mark_challenge_stale(cache_key);
       }
       // Storage may refuse an expired URL with a challenge that nobody can answer.
-      if (!answer && !is_endpoint && refusal) return std::move(*refusal);
+      if (!answer && refusal && (!is_endpoint || (is_denied && answer.error().is_server_down)))
+        return std::move(*refusal);
       RACKPOOL_TRY(answer);
       authorization = std::move(*answer);
     }
@@ -261,6 +267,11 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
     RACKPOOL_ASSIGN(reply, send_request(endpoint, std::move(full_request), request.download,
                                         request.stop_token));
     if (!is_refusal(reply.outcome.response.status)) {
+      const long status = reply.outcome.response.status;
+      if (is_denied && refusal && (status == 0 || status >= 500) &&
+          reply.outcome.failure != TransportFailure::cancelled) {
+        return std::move(*refusal);
+      }
       if (challenge && authorization) authorizations_.store_entry(cache_key, *authorization);
       if (!is_endpoint && authorization && !credentials.is_anonymous()) {
         redirects_.store_entry(compute_redirect_key(request.repository.registry, host, credentials),
@@ -273,7 +284,12 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
         (challenge && challenge->scheme == "basic")) {
       return std::move(reply);
     }
+    const bool is_new_token = challenge.has_value();
     challenge = select_challenge(reply.outcome.response.challenges);
+    // A Bearer challenge to a cached password only announces another scheme.
+    const bool is_password_refused = authorization && authorization->challenge.scheme == "basic" &&
+                                     !(challenge && challenge->scheme == "bearer");
+    is_denied |= is_endpoint && (is_new_token || is_password_refused);
     if (challenge)
       challenge->max_scope = std::min(http_request.max_scope, reply.outcome.peer_scope);
     const bool is_answerable =

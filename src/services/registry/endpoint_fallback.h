@@ -14,6 +14,9 @@ struct EndpointSelection {
   // Set by the client: the endpoints that have delivered bytes, and the number of all endpoints.
   std::set<std::size_t> supplier_indexes;
   std::size_t endpoint_count = 0;
+  // Set by the client: whether the registry itself has answered a request with 401, 403 or 404. A
+  // mirror's outage or a later request can hide that in the call's result.
+  bool is_denied = false;
 };
 
 // Calls `transfer` with an EndpointSelection for Client::stream_blob or stream_blob_range. While it

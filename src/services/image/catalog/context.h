@@ -26,6 +26,16 @@ struct Context {
                                               : pool.get_properties().tenant_quota_bytes;
   }
 
+  // Returns `status`, which is that of a request for a blob of `record` with `selection`. If it has
+  // failed after a denial, the tenant's grace for an outage of the repository ends.
+  Status report_blob_status(const ImageRecord& record, const registry::EndpointSelection& selection,
+                            Status status) const {
+    if (!status && selection.is_denied) record_denial(record);
+    return status;
+  }
+
+  // OutageGrants sets it before any thread starts.
+  std::function<void(const ImageRecord&)> record_denial = [](const ImageRecord&) {};
   const StoreOptions options;
   registry::Client& client;
   std::stop_source stop_source;

@@ -168,9 +168,12 @@ Status PageFetcher::fetch_range(const registry::Descriptor& blob, registry::Byte
     return sink(bytes);
   };
   const auto attempt = [&](const registry::Keychain& keychain) {
-    return context_.client.stream_blob_range(record_->reference.repository, keychain, blob, range,
-                                             forward_bytes, control.stop_token,
-                                             /*retries_mirrors=*/false);
+    registry::EndpointSelection selection;
+    return context_.report_blob_status(
+        *record_, selection,
+        context_.client.stream_blob_range(record_->reference.repository, keychain, blob, range,
+                                          forward_bytes, control.stop_token,
+                                          /*retries_mirrors=*/false, &selection));
   };
   return find_current_source(context_.catalog, record_, image_->tables.begin()->first)
       .try_credentials(context_.client, needs_helper_, attempt, control.stop_token);

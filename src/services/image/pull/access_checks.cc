@@ -20,9 +20,16 @@ bool AccessChecks::has_access(const registry::Repository& source,
 Status AccessChecks::run_check(const registry::Repository& source,
                                const registry::Descriptor& blob) {
   const auto request_blob = [&](const registry::Repository& repository) {
-    return client_.check_blob_access(repository, record_.keychain, blob, stop_source_.get_token());
+    return context_.client.check_blob_access(repository, record_.keychain, blob,
+                                             stop_source_.get_token());
   };
-  RACKPOOL_TRY(request_blob(record_.reference.repository));
+  const Status status = request_blob(record_.reference.repository);
+  // An outage of the download that follows must not hide the denial.
+  if (has_error(status, ErrorCode::access_denied) ||
+      (has_error(status, ErrorCode::not_found) && !blob.has_other_location())) {
+    context_.record_denial(record_);
+  }
+  RACKPOOL_TRY(status);
   if (source == record_.reference.repository) return {};
   // The first request for a repository obtains the token that the others reuse. Its future becomes
   // ready when `promise` is destroyed.

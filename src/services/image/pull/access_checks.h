@@ -4,8 +4,7 @@
 
 #include <map>
 
-#include "services/image/catalog/image_record.h"
-#include "services/image/storage/pool_access.h"
+#include "services/image/catalog/context.h"
 #include "services/support/channel.h"
 
 namespace rackpool::image {
@@ -13,10 +12,9 @@ namespace rackpool::image {
 // Lives for one pull, so its answers are as fresh as that pull's manifest. Thread-safe.
 class AccessChecks {
  public:
-  // `client` and `record` must outlive it.
-  AccessChecks(registry::Client& client, const ImageRecord& record,
-               const std::stop_token& stop_token)
-      : client_(client), record_(record), stop_source_(stop_token, {}) {}
+  // `context` and `record` must outlive it.
+  AccessChecks(Context& context, const ImageRecord& record, const std::stop_token& stop_token)
+      : context_(context), record_(record), stop_source_(stop_token, {}) {}
   ~AccessChecks() { stop_source_.request_stop(); }
 
   // Begins the check that `has_access` makes for these arguments. `blob` must outlive this object.
@@ -32,7 +30,7 @@ class AccessChecks {
   [[nodiscard]] Status run_check(const registry::Repository& source,
                                  const registry::Descriptor& blob);
 
-  registry::Client& client_;
+  Context& context_;
   const ImageRecord& record_;
   CombinedStopSource stop_source_;
   std::mutex mutex_;

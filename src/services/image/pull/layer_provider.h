@@ -129,7 +129,7 @@ class LayerProvider {
       context_.pool, record_,
       context_.client.describe_endpoints(record_.reference.repository.registry)};
   CombinedStopSource stop_source_;
-  AccessChecks access_checks_{context_.client, record_, stop_source_.get_token()};
+  AccessChecks access_checks_{context_, record_, stop_source_.get_token()};
   // True from the start of `provide_layers` until a job gets a permit or ends. `open_layer` serves
   // the reads of running containers, and so has no such timeout.
   std::atomic<bool> has_queue_timeout_{false};

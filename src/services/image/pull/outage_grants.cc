@@ -161,6 +161,9 @@ class OutageGrants::RepositoryPages {
 };
 
 OutageGrants::OutageGrants(Context& context) : context_(context) {
+  context.record_denial = [this](const ImageRecord& record) {
+    record_denial(record.tenant, record.reference.repository);
+  };
   std::error_code error;
   for (const fs::path& path : fs::directory_iterator(denials_directory_, error))
     pending_denials_[path.filename()];
