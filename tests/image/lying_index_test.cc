@@ -4,6 +4,7 @@
 
 #include "image/lazy_start_fixture.h"
 #include "rackpool/page_cache.h"
+#include "support/manual_clock.h"
 
 namespace rackpool::image::testing {
 namespace {
@@ -141,6 +142,26 @@ TEST_F(LyingIndexTest, ForgedFilesReachNoOtherImageAndAreRejectedOnEveryNode) {
     EXPECT_THAT(verify_files(start_image(index, reference).value(), own_), IsOk());
   }
   EXPECT_THAT(verify_files(start_image(2, reference, "c").value(), own_), IsOk());
+}
+
+TEST_F(LyingIndexTest, RejectionForAWrongLayerDigestEndsTheFillsOfOtherNodes) {
+  start_rack(2);
+  // With this clock, node 1 never makes the second attempt that a verdict of its own needs.
+  static ManualClock clock;
+  options_.refetch_clock = &clock;
+  restart_store(1);
+  const auto reference = push_indexed_image("app", {own_});
+  std::string blob = secret_.blob;
+  blob.resize(own_.blob.size());
+  registry_.push_blob("app", own_.digest, blob);
+  hold_blob(own_.digest);
+  const std::array chains{start_image(0, reference).value(), start_image(1, reference).value()};
+  release_blobs();
+  ASSERT_THAT(wait_until_verified(0, chains[0]), FailsWith(ErrorCode::corrupt));
+  ASSERT_TRUE(
+      wait_until([&] { return get_store(1).get_counters().fills.rejected_index_count == 1; }));
+  EXPECT_THAT(wait_until_verified(1, chains[1]), FailsWith(ErrorCode::corrupt));
+  EXPECT_THAT(read_file(chains[1], kPath), FailsWith(ErrorCode::corrupt));
 }
 
 TEST_F(LyingIndexTest, WrongModeAloneIsRejectedAndTheIndexIsNotUsedAgain) {

@@ -36,6 +36,7 @@ void Maintenance::run_pool_step() {
   // A fenced node does not wait for its rejoin here.
   if (context_.pool.run_once(&Session::check_attached)) {
     grants_.publish_denials();
+    fills_.poll_rejections();
     if (protector_.run_step()) context_.applied_pin_change_count = pin_change_count;
     std::ignore = publisher_.publish_images();
   }

@@ -52,6 +52,12 @@ bool is_invalid_image(const Status& status) {
   return has_error(status, ErrorCode::corrupt) || has_error(status, ErrorCode::invalid_argument);
 }
 
+// Names the page which records that the registry's layers of the image cannot be loaded. After a
+// mere mismatch of the tables, the pool has the layers, and each node compares them itself.
+std::string make_invalid_image_name(const ImageRecord& record) {
+  return make_index_name("invalid", record, get_checked(record.start_index_digest));
+}
+
 }  // namespace
 
 std::string make_fill_lock_name(const ImageRecord& record) {
@@ -152,6 +158,8 @@ void Fill::run_fill() {
     std::ignore = catch_exceptions([&] { record_if_denied(status); });
     if (status || stop_token.stop_requested()) break;
     if (was_invalid && is_invalid_image(status)) {
+      std::ignore = context_.pool.insert_page(make_shared_key(make_invalid_image_name(*record_)),
+                                              to_bytes("1"));
       reject_index(status.error().describe());
       break;
     }
@@ -170,6 +178,8 @@ void Fill::run_fill() {
     clock_.wait_until(retry_requested_, lock, stop_token, clock_.get_time() + delay,
                       [&] { return status_.has_value(); });
   }
+  if (verdict_ == Verdict::pending && is_rejected_elsewhere_)
+    reject_index("another node has found that a layer of the image is invalid");
   if (verdict_ == Verdict::confirmed) {
     end_phase("verification");
     spdlog::info("filled and verified {} for tenant {:?} ({})", record_->reference.to_string(),
@@ -190,6 +200,14 @@ void Fill::end_phase(std::string_view name) {
   const TimePoint now = std::chrono::steady_clock::now();
   phase_durations_.push_back(
       concatenate(name, ' ', format_duration(now - std::exchange(phase_start_time_, now))));
+}
+
+void Fill::poll_rejection() {
+  if (verdict_ != Verdict::pending) return;
+  const std::string name = make_invalid_image_name(*record_);
+  if (!context_.pool.probe_page(make_shared_key(name), 0, {}).value_or(false)) return;
+  is_rejected_elsewhere_ = true;
+  request_stop();
 }
 
 void Fill::retry_now() {

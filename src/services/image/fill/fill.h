@@ -49,6 +49,9 @@ class Fill {
   // Returns once there is a verdict, or after `request_stop`. One thread calls it at a time.
   void run_fill();
   void request_stop() { stop_source_.request_stop(); }
+  // Makes `run_fill` reject the index without further downloads if another node has found that the
+  // image itself is invalid. Call it periodically.
+  void poll_rejection();
   // Ends the delays after failures, because the tenant may have other credentials.
   void retry_now();
   // Applies the verdict, if there is one, to the records of the chain. Idempotent.
@@ -109,6 +112,8 @@ class Fill {
   std::atomic<Verdict> verdict_{Verdict::pending};
   // Whether `resolve_records` has succeeded since the verdict.
   std::atomic<bool> is_resolved_{false};
+  // Set by `poll_rejection`, before it requests the stop.
+  std::atomic<bool> is_rejected_elsewhere_{false};
   // When any node has last received bytes for the fill.
   std::atomic<TimePoint> progress_time_{TimePoint::min()};
   // Reads of the pack's pages wait for the pack until this time, which its progress renews.

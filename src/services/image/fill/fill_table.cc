@@ -241,6 +241,15 @@ void FillTable::maintain_fills() {
   if (entries_.empty()) page_buffer_.erase_pages();
 }
 
+void FillTable::poll_rejections() {
+  std::vector<std::shared_ptr<Fill>> fills;
+  std::unique_lock lock(mutex_);
+  fills.reserve(entries_.size());
+  for (const auto& [key, entry] : entries_) fills.push_back(entry.fill);
+  lock.unlock();
+  for (const auto& fill : fills) fill->poll_rejection();
+}
+
 FillTable::Totals FillTable::sum_fills() const {
   Totals totals;
   const std::lock_guard lock(mutex_);

@@ -36,6 +36,8 @@ class FillTable {
   // Starts the fills that a restart has ended, repeats what has failed, and ends the fills whose
   // chains are gone. One thread calls it at a time.
   void maintain_fills();
+  // Calls Fill::poll_rejection for each fill.
+  void poll_rejections();
 
   struct Totals {
     std::uint64_t running_count = 0;
