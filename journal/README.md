@@ -10,12 +10,12 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [One interface to the fabric](decisions/fabric-interface.md)
 - [Revocation and liveness on the mapped file](decisions/mapped-revocation.md)
 - [One executor for every back end](decisions/one-executor.md)
-- [Replicated shards](decisions/replicated-shards.md)
-- [One request for a put, and a pipelined executor](decisions/one-request-puts.md)
 - [The private cache](decisions/private-cache.md)
+- [The cipher of the TCP back end](decisions/tcp-cipher.md)
 - [Over TCP, successful reads called `malloc`](decisions/tcp-read-sections.md)
 - [The TCP link: connections and round trips](decisions/tcp-round-trips.md)
 - [A rack on separate machines](decisions/tcp-separate-machines.md)
+- [Where a start's time goes over TCP](decisions/tcp-start-cost.md)
 - [A thousand nodes on one executor](decisions/thousand-nodes-on-one-executor.md)
 - [A thousand nodes over TCP](decisions/thousand-nodes-over-tcp.md)
 - [Without protection keys, one stray store could damage the whole pool](decisions/writer-process.md)
@@ -86,6 +86,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A destroyed header made the absent keys of its bucket read as `corrupt`](bugs/destroyed-header-and-absent-keys.md)
 - [A discarded insert counted as damage](bugs/discarded-insert-counted-as-damage.md)
 - [An interrupted commit lost the writable layer](bugs/interrupted-commit.md)
+- [A test of unknown outcomes could skip the commit](bugs/interruption-skipped-the-commit.md)
 - [A key reservation delayed other tenants](bugs/key-reservation-delayed-other-tenants.md)
 - [A large batch never returned beside atomic publishes](bugs/large-batch-never-returned.md)
 - [Library calls threw or aborted](bugs/library-calls-threw-or-aborted.md)
@@ -101,6 +102,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Quotas are counted, and recounted after a failure](decisions/counted-quotas.md)
 - [Eviction](decisions/eviction.md)
 - [The heap: slabs, evacuation and waiting](decisions/heap.md)
+- [A tenant's own quota](decisions/own-quotas.md)
 - [Tenant quotas without a counter](decisions/quotas.md)
 - [Sealed prefixes in the page tables](decisions/sealed-prefixes.md)
 - [The default segment size, and values of 1 MiB](decisions/segment-size.md)
@@ -178,6 +180,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Stale and torn pool files](decisions/pool-rollback.md)
 - [Keeping a pool in memory across a reboot and a logout](decisions/pool-snapshots.md)
 - [Lost index memory read as absent keys in an overcommitted file](decisions/sparse-index.md)
+- [The format of a start index, and how it is recorded](decisions/start-index-format.md)
 
 ### Bugs
 
@@ -215,6 +218,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [`restore` made `FILE.progress` forget all older copies](bugs/restore-forgot-older-copies.md)
 - [A restore by root disabled a user's durable witness](bugs/root-restore-disabled-the-witness.md)
 - [A shutdown with a running application left the pool file marked as in use](bugs/shutdown-with-an-application-left-file-in-use.md)
+- [A snapshot missed a key that was inserted and erased between its passes](bugs/snapshot-missed-a-short-lived-key.md)
 - [An application without a main thread accepted a stale pool file](bugs/stale-file-without-a-main-thread.md)
 - [An orderly stop left the pool file marked as in use](bugs/stop-left-pool-file-in-use.md)
 - [`sudo down` left a user's pool file marked as in use](bugs/sudo-down-left-pool-file-in-use.md)
@@ -224,6 +228,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 ### Decisions
 
+- [Controlling a pool of several devices](decisions/device-control.md)
 - [Formatting a shared device](decisions/device-formatting.md)
 - [Surviving any host of a native pool](decisions/host-fencing.md)
 - [A back end for memory without atomics or revocation](decisions/native-back-end.md)
@@ -242,8 +247,12 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A lost page of pins let a zero-copy mount read another tenant's values](bugs/lost-pin-page.md)
 - [A pin without a replica was never repaired](bugs/missing-pin-replica.md)
 - [A native join mapped the pool six times](bugs/native-join-maps-the-pool-six-times.md)
+- [Faults of one device destroyed etcd's quorum](bugs/one-device-destroyed-the-etcd-quorum.md)
+- [A device that had left revived its old shards after a power failure](bugs/outdated-device-after-power-failure.md)
 - [The redo log undid the raised tokens of a native pool file](bugs/redo-log-undid-raised-tokens.md)
+- [Two bad memories of one shard served stale values](bugs/two-old-device-memories.md)
 - [A pool process that could not exit stopped the rack](bugs/unkillable-pool-process.md)
+- [Two errors of a pool of devices did not name their cause](bugs/unnamed-causes-on-devices.md)
 - [The watchdog could not kill a container's first process](bugs/watchdog-could-not-kill-init.md)
 
 ## Registries
@@ -252,6 +261,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 - [Blobs that a redirect's target protects](decisions/redirect-credentials.md)
 - [The registry client](decisions/registry-client.md)
+- [Starts during a registry outage](decisions/registry-outages.md)
 
 ### Bugs
 
@@ -295,6 +305,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Retries used one dead idle connection after another](bugs/retries-used-dead-connections.md)
 - [A revoked pull secret blocked the refetch of the public sandbox image](bugs/revoked-secret-blocked-public-image.md)
 - [A revoked tenant kept pulling with a cached token](bugs/revoked-tenant-kept-pulling.md)
+- [A revoked token kept running commands, and a full pool refused the revocation](bugs/revoked-token-kept-running.md)
 - [With a mirror, a running image lost its origin page](bugs/running-image-lost-its-origin-with-a-mirror.md)
 - [Reads got EIO from a registry that never failed](bugs/slow-registry-failed-reads.md)
 - [A slow registry stalled another tenant's read of a large span](bugs/slow-registry-stalled-another-tenants-large-span.md)
@@ -315,8 +326,10 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Many pulls at once](decisions/concurrent-pulls.md)
 - [A node's records are in SQLite, and one lease table keeps its images](decisions/image-leases.md)
 - [The layout of images in the pool](decisions/image-tables.md)
+- [Starting an image before its layers are verified](decisions/lazy-starts.md)
 - [The last check before a mount is handed out](decisions/manifest-check.md)
 - [Inflating one gzip stream on several cores](decisions/parallel-inflate.md)
+- [Pinned images](decisions/pinned-images.md)
 - [Bounds on a node's refetches](decisions/refetch-bounds.md)
 - [Refetching under failures](decisions/refetching.md)
 - [Waiting for another node's load](decisions/slow-loaders.md)
@@ -348,10 +361,12 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [`RackPoolPullsFailing` fired below its threshold](bugs/pull-alert-fired-below-its-threshold.md)
 - [A refetch failed if the node could not store the layer's table](bugs/refetch-needed-table-space.md)
 - [An evicted layer was refetched once for each repository](bugs/refetch-repeated-for-each-repository.md)
+- [A removed image's access survived another tenant's pull](bugs/removed-image-access.md)
 - [A restart removed the layers of a start in a user namespace](bugs/restart-removed-id-mapped-layers.md)
 - [A read waited for ever for a span that a full pool could not pass on](bugs/served-span-with-a-full-index.md)
 - [A registry's stall of 2 s failed a read during a long refetch](bugs/short-stall-failed-a-long-refetch.md)
 - [A slow restore deleted the image of a running container](bugs/slow-restore-deleted-a-running-image.md)
+- [Two image tests that failed once on busy cores](bugs/slow-takeover-in-download-counts.md)
 - [Slow ticks ranked a running container's image below a finished job's](bugs/slow-ticks-evicted-a-running-image.md)
 - [A layer of small gzip members had no checkpoints](bugs/small-gzip-members-had-no-checkpoints.md)
 - [A full index and a nearly full disk made a node fetch a span for most pages](bugs/span-refetched-for-each-displaced-page.md)
@@ -405,6 +420,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [An invalid primary gid ran a container in group 0](bugs/invalid-primary-gid.md)
 - [`down --keep-pool` lost the paths of `mount`](bugs/keep-pool-lost-mount-paths.md)
 - [A pod kept a dead image volume](bugs/lost-image-volume.md)
+- [A lost shard failed containers although the registry was up](bugs/lost-shard-failed-containers.md)
 - [A file with lost writes was accepted after a remount](bugs/lost-writes-accepted-after-a-remount.md)
 - [A `mount` path was refetched with another tenant's credentials](bugs/mount-path-used-another-tenant.md)
 - [`mount` paths stayed absent after a restart on a full disk](bugs/mount-paths-absent-after-a-full-disk.md)
@@ -448,7 +464,6 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 ### Decisions
 
 - [Access to an image is checked at the mount](decisions/access-check-at-the-mount.md)
-- [Starting an image before its layers are verified](decisions/lazy-starts.md)
 - [containerd's settings for registries](decisions/containerd-registry-settings.md)
 - [The containerd snapshotter](decisions/containerd-snapshotter.md)
 - [Operating under Kubernetes](decisions/kubernetes.md)
@@ -517,10 +532,16 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 - [The command and its control socket](decisions/command-line.md)
 - [Exhausted resources](decisions/exhausted-resources.md)
+- [Expiry of values](decisions/expiry.md)
+- [The Redis gateway](decisions/gateway.md)
+- [One request for a put, and a pipelined executor](decisions/one-request-puts.md)
+- [Cold starts of unmodified images](decisions/parallel-ranges.md)
 - [Finding, stopping and cleaning up a rack's processes](decisions/process-tracking.md)
+- [Replicated shards](decisions/replicated-shards.md)
 - [On a congested link, a node runs two starts at a time](decisions/start-queue.md)
 - [The systemd units](decisions/systemd-units.md)
 - [Requests that wait](decisions/waiting-requests.md)
+- [Starts of pooled images: folios, idle trees and prefetch](decisions/warm-nodes.md)
 - [When a read of an image fails](decisions/when-a-read-fails.md)
 
 ### Bugs
@@ -536,9 +557,11 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A failed first start deleted saved values](bugs/failed-first-start-deleted-values.md)
 - [A unit's former node id stayed the default](bugs/former-node-id-stayed-default.md)
 - [The cut of an application could not be healed](bugs/healing-applications.md)
+- [Denials that did not end the outage grace](bugs/hidden-denials.md)
 - [`run` turned a read error of its standard input into the end of the input](bugs/input-error-as-end-of-input.md)
 - [`list | head` left a stopped rack's file marked as in use](bugs/interrupted-commands.md)
 - [An interrupted first start on NFS left an unusable pool file](bugs/interrupted-creation-without-o-tmpfile.md)
+- [Nodes rejected an invalid image one after another](bugs/late-rejection.md)
 - [`leave` of a former node id stopped the live node](bugs/leave-of-former-id-stopped-live-node.md)
 - [A locale with digit grouping let a fenced node overwrite a saved value](bugs/locale-in-paths.md)
 - [A native pool file replayed a pending put after a power loss](bugs/pending-request-after-a-power-loss.md)
