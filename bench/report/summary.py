@@ -26,6 +26,15 @@ SELECTIONS = {
         "First start when the pool becomes unreachable": "The first start in an outage",
         "Node memory of a first start": "Node memory of a first start",
         "Processor time of a first start": "Processor time of a first start"},
+    "deployments": {
+        "Cold start of 2 GB from a distant registry": "Cold start of files",
+        "That start after `rackpool optimize`": "Cold start of files after optimize",
+        "The same for 6 GB": "Cold start of files-6gb after optimize",
+        "Cold PyTorch after `optimize`, through containerd": "containerd: cold start of pytorch .*",
+        "32 nodes that start 2 GB at once": "32 nodes that start files at once",
+        "The same after `optimize`": "32 nodes that start files after optimize at once",
+        "Download of a layer with 2% of its files changed": "Download of a layer .*",
+        "PyTorch after `rackpool prefetch`": "Start of pytorch after prefetch"},
     "zero_copy": {
         "First zero-copy start (emulated)": "run: first start",
         "Its page cache (emulated)": "run: page cache",
@@ -67,7 +76,8 @@ METHOD = """\
 - "Under load and faults" is 32 nodes that are offered 11.1 starts, 20M lookups and 2M updates a
   second, while one node after another is paused, killed or cut off. The detailed results call these
   rates Tundra's load.
-- The registry is on loopback, which favours a peer that pulls the image on each node.
+- The registry is on loopback, which favours a peer that pulls the image on each node. A distant
+  one has a round trip of 50 ms, 80 MB/s for each connection and 1.25 GB/s in all.
 - The index's peer is the fastest of Boost, libcuckoo and liburcu, all on coherent memory.
 - Over TCP, RackPool uses TLS, and its peers are unencrypted."""
 

@@ -54,8 +54,8 @@ APPLICATIONS = {
     "postgresql": Application(
         [["postgresql-15"]],
         "cd /usr/lib/postgresql/15/bin && setpriv --reuid nobody sh -c './initdb --no-sync -A "
-        "trust /tmp/d >/dev/null && echo select 6+7 | ./postgres --single -F -D /tmp/d postgres | "
-        "while read -r line; do case $line in *13*) echo 13;; esac; done'"),
+        "trust /tmp/d >/dev/null && echo select 6+7 | ./postgres --single -F -D /tmp/d postgres "
+        "2>/dev/null | while read -r line; do case $line in *13*) echo 13;; esac; done'"),
 }
 
 

@@ -78,10 +78,13 @@ def time_pooled_starts(deployment: Deployment, image: Image) -> list[Sequence[St
                 row = [rack.start_container(image, command, 1) for _ in range(2)]
                 rack.remove_image(image, 1)
                 rack.run_command("prefetch", "--node", 1, image)
-                row += [rack.start_container(image, command, 1),
-                        local.start_container(image, command)]
+                # The trace now has the misses of `command`, which `prefetch` has replayed too.
+                new_command = image.get_command(-variant)
+                row += [rack.start_container(image, new_command, 1),
+                        local.start_container(image, new_command)]
                 rack.remove_image(image, 1)
-                check_outputs(*row)
+                check_outputs(*row[:2], local.start_container(image, command))
+                check_outputs(*row[2:])
                 rows.append(row)
     return list(zip(*rows))
 
