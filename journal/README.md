@@ -605,6 +605,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [The headers and the manual contradicted each other](bugs/manual-contradictions.md)
 - [A short torture run could end without one of its faults](bugs/missing-torture-faults.md)
 - [Replaced tests checked less than their predecessors](bugs/replaced-tests-that-checked-less.md)
+- [A test's own sync made its disk read-only](bugs/sync-aborted-the-journal-of-a-test-disk.md)
 - [The system tests left a containerd shim behind](bugs/system-tests-left-a-shim.md)
 - [A test lost its registry's port](bugs/test-ports.md)
 - [One wild store excused all later damage in a torture run](bugs/torture-damage.md)

@@ -46,11 +46,13 @@ class ThinDisk:
                   f"fstrim {self.mount_point}")
 
     @contextlib.contextmanager
-    def fail_writes(self):
+    def fail_writes(self, ends_with_sync=True):
+        """The sync also writes any new block of metadata, whose loss makes ext4 read-only."""
         run_shell(f"sync --file-system {self.mount_point} && fstrim {self.mount_point}")
         fill_file_system(self.store / "filler")
         yield
-        subprocess.run(["sync", "--file-system", self.mount_point], stderr=subprocess.DEVNULL)
+        if ends_with_sync:
+            subprocess.run(["sync", "--file-system", self.mount_point], stderr=subprocess.DEVNULL)
         (self.store / "filler").unlink()
 
 

@@ -43,7 +43,7 @@ def count_trees_on_disk(rack):
 
 def test_record_is_written_again_after_a_failed_write_back(disk, rack, registry):
     image = push_shell_image(registry, {"file": b"contents"})
-    with disk.fail_writes():
+    with disk.fail_writes(ends_with_sync=False):
         container = start_shell(rack, image, "read line; cat file")
         wait_until(lambda: "cannot synchronise" in rack.read_log(0))
         drop_cached_log(rack)
@@ -54,7 +54,7 @@ def test_record_is_written_again_after_a_failed_write_back(disk, rack, registry)
 
 def test_mount_fails_until_its_record_is_durable(disk, rack, registry):
     image = push_shell_image(registry, {"file": b"contents"})
-    with disk.fail_writes():
+    with disk.fail_writes(ends_with_sync=False):
         for _ in range(2):
             assert "records.db" in rack.run_command("mount", image, check=False).stderr
         drop_cached_log(rack)
