@@ -17,6 +17,10 @@ Duration wait_for_redundancy(VirtualRack& rack) {
   return rack.run_until([&] { return rack.is_redundant(); });
 }
 
+Duration wait_for_confirmation(VirtualRack& rack) {
+  return rack.run_until([&] { return rack.confirm_redundancy(); });
+}
+
 Duration wait_for_availability(VirtualRack& rack) {
   spdlog::set_level(spdlog::level::off);
   return rack.run_until([&] { return rack.is_available(); });
@@ -86,6 +90,44 @@ TEST_F(ControllerTest, OneFailedLinkExcludesOneOfItsEnds) {
   EXPECT_EQ(std::ranges::count(count_members(map), 0), 1);
   rack.run_for(10s);
   EXPECT_EQ(rack.get_stored_map().version, map.version);
+}
+
+TEST_F(ControllerTest, RedundancyIsNotConfirmedWhileAProposalCanTakeEffect) {
+  ASSERT_TRUE(rack.confirm_redundancy());
+  rack.store.holds_changes = true;
+  rack.cut_device(3);
+  rack.run_for(600ms);
+  rack.heal_links();
+  rack.run_for(2s);
+  ASSERT_TRUE(rack.is_redundant());
+  EXPECT_FALSE(rack.confirm_redundancy());
+  // Without the lost proposals, only their cancellation changes the version.
+  rack.store.holds_changes = false;
+  rack.store.delayed_changes.clear();
+  const std::vector<ReplicaChain> chains = rack.get_stored_map().chains;
+  EXPECT_NE(wait_for_confirmation(rack), kNever);
+  EXPECT_EQ(rack.get_stored_map().chains, chains);
+}
+
+TEST_F(ControllerTest, RedundancyIsNotConfirmedAtTheStartOfASilence) {
+  rack.cut_links.emplace(1, 2);
+  EXPECT_FALSE(rack.confirm_redundancy());
+  EXPECT_NE(wait_for_confirmation(rack), kNever);
+}
+
+TEST_F(ControllerTest, NoExclusionFollowsAConfirmation) {
+  rack.store.loses_responses = true;
+  for (Duration duration = 300ms; duration < 900ms; duration += VirtualRack::kStep) {
+    for (const bool cuts_all_links : {false, true}) {
+      const ReplicaChain root = rack.get_stored_map().get_chain(kRootShard);
+      if (cuts_all_links) rack.cut_device(to_integer(root.head.device));
+      rack.cut_links.emplace(to_integer(root.head.device), to_integer(root.tail.device));
+      rack.run_for(duration);
+      rack.heal_links();
+      ASSERT_NE(wait_for_confirmation(rack), kNever);
+      ASSERT_EQ(rack.run_until([&] { return !rack.is_redundant(); }, 1s), kNever);
+    }
+  }
 }
 
 TEST_F(ControllerTest, PauseOfAllDevicesCountsAgainstNone) {
@@ -212,10 +254,7 @@ TEST(RandomFaultsTest, NoAcknowledgedWriteIsLost) {
     rack.store.loses_responses = true;
     ASSERT_NE(wait_for_redundancy(rack), kNever);
     for (int round = 0; round < 3; ++round) {
-      // Until its reports are current, a device may still exclude a member. Losing the other
-      // member's memory at that time would be a second failure.
-      rack.run_for(2s);
-      ASSERT_NE(wait_for_redundancy(rack), kNever);
+      ASSERT_NE(wait_for_confirmation(rack), kNever);
       const std::uint32_t victim = rack.random() % device_count;
       VirtualMemory old_memory = rack.memories[victim].copy_memory();
       rack.run_for(100ms);

@@ -9,6 +9,7 @@
 #include "core/base/errors.h"
 #include "core/pool/creation/shard_plan.h"
 #include "services/device/controller.h"
+#include "services/device/redundancy_check.h"
 #include "support/manual_clock.h"
 
 namespace rackpool::device {
@@ -30,7 +31,7 @@ class VirtualStore final : public MapStore {
         value.bytes = bytes;
       }
     };
-    if (loses_responses && random() % 3 == 0) {
+    if (holds_changes || (loses_responses && random() % 3 == 0)) {
       delayed_changes.emplace_back(apply);
       return make_error(ErrorCode::unavailable, "timeout");
     }
@@ -46,6 +47,8 @@ class VirtualStore final : public MapStore {
   std::set<DeviceId> cut_devices;
   // A third of the changes then fail, and take effect at some later time.
   bool loses_responses = false;
+  // Every change fails, and takes effect only after this is reset.
+  bool holds_changes = false;
   std::vector<std::function<void()>> delayed_changes;
   std::mt19937 random;
 };
@@ -133,7 +136,8 @@ class VirtualProcess final : public ReplicaHost {
   }
 
   [[nodiscard]] DeviceReport make_report() const {
-    DeviceReport report{.device = device_, .silence_ms = detector.list_silence_ms()};
+    DeviceReport report{.device = device_};
+    detector.add_to_report(report);
     controller.add_to_report(report);
     if (!memory_.map) return report;
     report.pool_id = memory_.map->geometry.pool_id;
@@ -200,6 +204,23 @@ class VirtualRack {
     return is_available_ && map.version != 0 && map.is_redundant();
   }
 
+  // As `rackpool status` does it, so it takes time.
+  [[nodiscard]] bool confirm_redundancy() {
+    RedundancyCheck check;
+    for (Duration time{}; time < std::chrono::seconds(1); time += kStep) {
+      ControlResponses responses(processes.size());
+      for (std::uint32_t id = 0; id < processes.size(); ++id) {
+        if (!is_running(id)) continue;
+        const ShardMap* const map = processes[id]->get_adopted_map();
+        responses[id] = {processes[id]->make_report(),
+                         map != nullptr ? std::optional(*map) : std::nullopt};
+      }
+      if (const std::optional<bool> is_redundant = check.add_round(responses)) return *is_redundant;
+      run_step();
+    }
+    return false;
+  }
+
   [[nodiscard]] std::string describe_state() const {
     const ShardMap map = get_stored_map();
     std::string text = concatenate("stored map ", map.version, "\n");
@@ -213,9 +234,10 @@ class VirtualRack {
     return text;
   }
 
-  // Returns the virtual time until `is_done`, or Duration::max() after a minute.
-  Duration run_until(const std::function<bool()>& is_done) {
-    for (Duration time = kStep; time < std::chrono::minutes(1); time += kStep) {
+  // Returns the virtual time until `is_done`, or Duration::max() after `timeout`.
+  Duration run_until(const std::function<bool()>& is_done,
+                     Duration timeout = std::chrono::minutes(1)) {
+    for (Duration time = kStep; time < timeout; time += kStep) {
       run_step();
       if (is_done()) return time;
     }
@@ -243,7 +265,7 @@ class VirtualRack {
   }
 
   void exchange_heartbeat(VirtualProcess& process, const VirtualProcess& peer) {
-    process.detector.record_response(peer.make_report());
+    process.detector.record_response(process.detector.begin_heartbeat(), peer.make_report());
     if (const ShardMap* const map = peer.get_adopted_map())
       process.controller.handle_peer_map(*map);
   }
@@ -302,7 +324,7 @@ class VirtualRack {
     }
     is_available_ = written_shards.size() == shard_count;
     std::erase_if(store.delayed_changes, [&](const std::function<void()>& apply) {
-      return random() % 8 == 0 && (apply(), true);
+      return !store.holds_changes && random() % 8 == 0 && (apply(), true);
     });
   }
 

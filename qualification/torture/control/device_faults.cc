@@ -18,8 +18,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRepairTimeout = 60s;
-// The devices may still exclude a healed one for this long after its fault began.
-constexpr Duration kMaxFailoverDuration = 2s;
 
 std::filesystem::path get_old_memory_directory(const daemon::RackLayout& rack) {
   return rack.get_device_memory_link() / "old";
@@ -128,9 +126,6 @@ Status DeviceFaults::run_fault(std::string_view kind) {
   lock.lock();
   RACKPOOL_TRY(end_fault(kind, device_id));
   failover.get();
-  lock.unlock();
-  std::this_thread::sleep_for(Duration(record.start - get_timestamp()) + kMaxFailoverDuration);
-  lock.lock();
   return wait_for_pool(/*needs_all_copies=*/true);
 }
 

@@ -6,11 +6,11 @@ find_package(spdlog REQUIRED)
 pkg_check_modules(device_curl REQUIRED IMPORTED_TARGET GLOBAL libcurl)
 
 add_library(rackpool_device_status STATIC device_report.cc device_status.cc etcd_program.cc
-                                          replica_files.cc)
+                                          failure_detector.cc redundancy_check.cc replica_files.cc)
 target_link_libraries(rackpool_device_status PUBLIC rackpool_support nlohmann_json::nlohmann_json
                       PRIVATE OpenSSL::SSL)
 
 add_library(rackpool_device STATIC controller.cc etcd_client.cc etcd_map_store.cc etcd_supervisor.cc
-                                   failure_detector.cc map_planner.cc shard_host.cc)
+                                   map_planner.cc shard_host.cc)
 target_link_libraries(rackpool_device PUBLIC rackpool_device_status spdlog::spdlog
                       PRIVATE rackpool_registry_names PkgConfig::device_curl)

@@ -54,6 +54,7 @@ Status apply_plan(ShardMap& map, const ReplicaPlan& plan, const ChainMember& mem
 
 void Controller::add_to_report(DeviceReport& report) const {
   report.has_space = clock_.get_time() >= next_allocation_time_.load();
+  report.proposal_base_version = proposal_base_version_.load();
   report.store_digest = store_digest_.load();
 }
 
@@ -183,10 +184,16 @@ bool Controller::run_step(const RackView& view) {
     }
   } else if (report.has_adopted_map) {
     if (map->version != report.map_version) return true;
-    if (const ShardMap next = plan_map(view, *map); next.version != map->version) {
+    ShardMap next = plan_map(view, *map);
+    if (proposal_base_version_.load() == map->version) {
+      next.version = std::max(next.version, map->version + 1);
       return handle_result(
           view, map.get(),
           store_.compare_and_swap(view, {.bytes = encode_map(*map)}, encode_map(next)));
+    }
+    if (next.version != map->version) {
+      proposal_base_version_.store(map->version);
+      return true;
     }
     if (clock_.get_time() < next_poll_time_) return false;
   }

@@ -7,6 +7,8 @@
 // 3. A store that is empty or outdated receives the newest map of all devices, but only after each
 //    device has read that same value from it. From that read on, a device adopts no map of a peer.
 //    So none can still learn of a newer one. See models/map_store.pml.
+// 4. A proposal is announced in the device's report before its view is taken. It stays announced
+//    until the version has changed, so a device cancels one by storing the same chains again.
 #pragma once
 
 #include <atomic>
@@ -66,9 +68,10 @@ class Controller {
       : store_(store), host_(host), clock_(clock) {}
 
   // Makes at most one call to the store. Returns whether the next step should follow at once.
+  // `view` was taken after the previous step.
   bool run_step(const RackView& view);
   void handle_peer_map(const ShardMap& map);
-  // Sets `has_space` and `store_digest`.
+  // Sets `has_space`, `proposal_base_version` and `store_digest`.
   void add_to_report(DeviceReport& report) const;
 
  private:
@@ -100,6 +103,7 @@ class Controller {
   // Guarded by `peer_map_mutex_`.
   bool accepts_peer_maps_ = true;
   std::atomic<TimePoint> next_allocation_time_{};
+  std::atomic<std::uint64_t> proposal_base_version_{0};
   std::atomic<std::uint64_t> store_digest_{0};
 };
 

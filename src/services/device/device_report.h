@@ -48,6 +48,12 @@ struct DeviceReport {
 
   // For how long each device has not responded to this one, by device id.
   std::vector<std::uint32_t> silence_ms;
+  // The number of the latest heartbeat request, and of the latest that each device has answered.
+  std::uint64_t heartbeat_count = 0;
+  std::vector<std::uint64_t> answered_heartbeats;
+  // The version that the latest announced proposal replaces. It is read after the heartbeats, and
+  // before `map_version`.
+  std::uint64_t proposal_base_version = 0;
 
   // Of the key and value that the last call to etcd returned, or 0 if it failed.
   std::uint64_t store_digest = 0;

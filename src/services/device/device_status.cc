@@ -2,55 +2,70 @@
 
 #include <algorithm>
 #include <future>
+#include <thread>
 
 #include "core/base/errors.h"
 #include "core/base/text_list.h"
 #include "core/fabric/transport/tcp/control_client.h"
 #include "core/pool/open_fabric.h"
-#include "services/device/device_report.h"
 #include "services/device/etcd_program.h"
+#include "services/device/redundancy_check.h"
 
 namespace rackpool::device {
 namespace {
 
-using Responses = std::vector<std::optional<ControlResponse>>;
+constexpr Duration kRoundInterval = std::chrono::milliseconds(10);
 
-std::optional<ControlResponse> query_device(const std::string& address,
-                                            const std::filesystem::path& credentials_directory,
-                                            Duration timeout) {
-  tcp::ControlClient client(address, credentials_directory);
+using Clients = std::vector<std::unique_ptr<tcp::ControlClient>>;
+
+std::optional<ControlResponse> query_device(tcp::ControlClient& client, Duration timeout) {
   Result<ControlResponse> response =
       client.call(encode_request({}), timeout).and_then(decode_response);
   return response ? std::optional(std::move(*response)) : std::nullopt;
 }
 
-const ShardMap* find_newest_map(const Responses& responses) {
-  const ShardMap* newest_map = nullptr;
-  for (const std::optional<ControlResponse>& response : responses) {
-    if (response && response->map && response->map->device_count == responses.size() &&
-        (newest_map == nullptr || response->map->version > newest_map->version)) {
-      newest_map = &*response->map;
-    }
+// Destroys the client of each device that does not respond, so that no later round waits for it.
+ControlResponses query_all_devices(Clients& clients, Duration timeout) {
+  std::vector<std::future<std::optional<ControlResponse>>> futures;
+  futures.reserve(clients.size());
+  for (const std::unique_ptr<tcp::ControlClient>& client : clients) {
+    futures.push_back(std::async(std::launch::async, [&client, timeout] {
+      return client ? query_device(*client, timeout) : std::nullopt;
+    }));
   }
-  return newest_map;
+  ControlResponses responses;
+  for (std::size_t index = 0; index < clients.size(); ++index) {
+    std::optional<ControlResponse>& response = responses.emplace_back(futures[index].get());
+    if (response && to_integer(response->report.device) != index) response.reset();
+    if (!response) clients[index].reset();
+  }
+  return responses;
 }
 
-void describe_shards(const Responses& responses, const ShardMap& map, DeviceSetStatus& status) {
-  const auto is_running = [&](const ChainMember& member) {
-    const std::optional<ControlResponse>& response = responses.at(to_integer(member.device));
-    return response && response->report.find_replica(member.replica) != nullptr;
-  };
-  status.is_available = std::ranges::all_of(map.chains, [&](const ReplicaChain& chain) {
-    return is_running(chain.head) && (!chain.tail.exists() || is_running(chain.tail));
+// Replaces `responses` with those of the last round.
+bool confirm_redundancy(Clients& clients, Duration timeout, ControlResponses& responses) {
+  RedundancyCheck check;
+  const auto deadline = std::chrono::steady_clock::now() + kQueryTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (const std::optional<bool> is_redundant = check.add_round(responses)) return *is_redundant;
+    std::this_thread::sleep_for(kRoundInterval);
+    responses = query_all_devices(clients, timeout);
+  }
+  return check.add_round(responses).value_or(false);
+}
+
+void describe_shards(const ControlResponses& responses, const ShardMap& map,
+                     DeviceSetStatus& status) {
+  status.is_available = is_pool_available(responses, map);
+  status.has_running_shard = std::ranges::any_of(map.chains, [&](const ReplicaChain& chain) {
+    return is_member_running(responses, chain.head);
   });
-  status.has_running_shard = std::ranges::any_of(map.chains, is_running, &ReplicaChain::head);
-  status.is_redundant = status.is_available && map.is_redundant();
   for (std::uint32_t shard = 0; shard < map.get_shard_count(); ++shard) {
     if (map.chains[shard].is_lost) status.lost_shards.push_back(shard);
   }
 }
 
-bool is_etcd_complete(const Responses& responses) {
+bool is_etcd_complete(const ControlResponses& responses) {
   std::uint32_t device_count = 0;
   std::uint32_t member_count = 0;
   bool is_private = false;
@@ -68,25 +83,24 @@ bool is_etcd_complete(const Responses& responses) {
 
 bool is_device_responding(const std::string& address,
                           const std::filesystem::path& credentials_directory) {
-  return query_device(address, credentials_directory, kQueryTimeout).has_value();
+  tcp::ControlClient client(address, credentials_directory);
+  return query_device(client, kQueryTimeout).has_value();
 }
 
 std::optional<DeviceSetStatus> query_devices(const PoolLocation& location, Duration timeout) {
   const Result<PoolLocation> resolved = resolve_pool_location(location);
   const std::vector<std::string> addresses = split_list(resolved ? resolved->address : "");
   if (addresses.size() < 2) return std::nullopt;
-  std::vector<std::future<std::optional<ControlResponse>>> futures;
-  futures.reserve(addresses.size());
-  for (const std::string& address : addresses) {
-    futures.push_back(std::async(std::launch::async, query_device, address,
-                                 resolved->credentials_directory, timeout));
-  }
-  Responses responses;
+  Clients clients;
+  for (const std::string& address : addresses)
+    clients.push_back(
+        std::make_unique<tcp::ControlClient>(address, resolved->credentials_directory));
+  ControlResponses responses = query_all_devices(clients, timeout);
   DeviceSetStatus status;
+  status.is_redundant = confirm_redundancy(clients, timeout, responses);
   for (std::size_t index = 0; index < addresses.size(); ++index) {
-    std::optional<ControlResponse>& response = responses.emplace_back(futures[index].get());
+    const std::optional<ControlResponse>& response = responses[index];
     DeviceStatus& device = status.devices.emplace_back(DeviceStatus{addresses[index]});
-    if (response && to_integer(response->report.device) != index) response.reset();
     if (!response) continue;
     const DeviceReport& report = response->report;
     device = {addresses[index],

@@ -30,7 +30,8 @@ struct DeviceSetStatus {
   std::vector<DeviceStatus> devices;
   // Whether every shard has a head, and each member runs on a device that has responded.
   bool is_available = false;
-  // Whether, in addition, every shard has two complete copies.
+  // Whether, in addition, every shard has two complete copies, and no earlier fault can still
+  // remove one. The confirmation takes two heartbeats, and at most kQueryTimeout.
   bool is_redundant = false;
   // Whether, in addition to `is_available`, the devices have nothing left to repair: the pool is
   // redundant if it can be, etcd has all its members, and every serving device reaches it.

@@ -24,11 +24,11 @@ bool is_silent_towards_all(const RackView& view, std::size_t device) {
   return true;
 }
 
-// Excludes the device with the most failed links. Of two such devices, the one with fewer replicas
-// is cheaper to exclude, and may be one that has just returned. False if no link has failed.
+// Excludes one end of a failed link: a device without replicas, or else the one with the most
+// failed links, or else the one with fewer replicas. False if no link has failed.
 bool exclude_worst_device(const RackView& view, const std::vector<std::size_t>& member_counts,
                           std::vector<bool>& is_live) {
-  std::tuple<std::size_t, std::ptrdiff_t, std::size_t> worst{};
+  std::tuple<bool, std::size_t, std::ptrdiff_t, std::size_t> worst{};
   for (std::size_t device = 0; device < is_live.size(); ++device) {
     std::size_t failed_link_count = 0;
     for (std::size_t peer = 0; is_live[device] && peer < is_live.size(); ++peer) {
@@ -36,11 +36,12 @@ bool exclude_worst_device(const RackView& view, const std::vector<std::size_t>& 
           is_live[peer] && (reports_silence(view, device, peer, kLinkFailureTimeout) ||
                             reports_silence(view, peer, device, kLinkFailureTimeout));
     }
-    worst = std::max(
-        worst, {failed_link_count, -static_cast<std::ptrdiff_t>(member_counts[device]), device});
+    if (failed_link_count == 0) continue;
+    worst = std::max(worst, {member_counts[device] == 0, failed_link_count,
+                             -static_cast<std::ptrdiff_t>(member_counts[device]), device});
   }
-  if (std::get<0>(worst) == 0) return false;
-  is_live[std::get<2>(worst)] = false;
+  if (std::get<1>(worst) == 0) return false;
+  is_live[std::get<3>(worst)] = false;
   return true;
 }
 
@@ -90,18 +91,24 @@ void FailureDetector::count_elapsed_time() {
   peers_[to_integer(own_device_)].silence = {};
 }
 
-void FailureDetector::record_response(DeviceReport report) {
+std::uint64_t FailureDetector::begin_heartbeat() {
   const std::lock_guard lock(mutex_);
-  Peer& peer = peers_.at(to_integer(report.device));
-  peer = {{}, std::move(report)};
+  return ++heartbeat_count_;
 }
 
-std::vector<std::uint32_t> FailureDetector::list_silence_ms() const {
+void FailureDetector::record_response(std::uint64_t heartbeat_number, DeviceReport report) {
   const std::lock_guard lock(mutex_);
-  std::vector<std::uint32_t> silence_ms;
-  silence_ms.reserve(peers_.size());
-  for (const Peer& peer : peers_) silence_ms.push_back(peer.silence / std::chrono::milliseconds(1));
-  return silence_ms;
+  Peer& peer = peers_.at(to_integer(report.device));
+  peer = {{}, std::move(report), heartbeat_number};
+}
+
+void FailureDetector::add_to_report(DeviceReport& report) const {
+  const std::lock_guard lock(mutex_);
+  report.heartbeat_count = heartbeat_count_;
+  for (const Peer& peer : peers_) {
+    report.silence_ms.push_back(peer.silence / std::chrono::milliseconds(1));
+    report.answered_heartbeats.push_back(peer.answered_heartbeat);
+  }
 }
 
 RackView FailureDetector::get_view(DeviceReport own_report) const {

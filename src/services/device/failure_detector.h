@@ -27,9 +27,6 @@ struct RackView {
   [[nodiscard]] const DeviceReport& get_own_report() const {
     return get_checked(get_report(own_device));
   }
-  [[nodiscard]] Duration get_silence(DeviceId device) const {
-    return std::chrono::milliseconds(get_own_report().silence_ms.at(to_integer(device)));
-  }
   [[nodiscard]] bool has_all_reports() const;
 };
 
@@ -50,22 +47,27 @@ class FailureDetector {
   // To be called every kHeartbeatInterval. Time during which this process did not run counts
   // against no device.
   void count_elapsed_time();
+  // Returns the number of a request that the caller sends afterwards.
+  [[nodiscard]] std::uint64_t begin_heartbeat();
   // `report` is a response, so the link to its device works in both directions.
-  void record_response(DeviceReport report);
+  void record_response(std::uint64_t heartbeat_number, DeviceReport report);
 
-  [[nodiscard]] std::vector<std::uint32_t> list_silence_ms() const;
+  // Sets `silence_ms`, `heartbeat_count` and `answered_heartbeats`.
+  void add_to_report(DeviceReport& report) const;
   [[nodiscard]] RackView get_view(DeviceReport own_report) const;
 
  private:
   struct Peer {
     Duration silence{};
     std::optional<DeviceReport> report;
+    std::uint64_t answered_heartbeat = 0;
   };
 
   const DeviceId own_device_;
   Clock& clock_;
   mutable std::mutex mutex_;
   TimePoint last_count_time_;
+  std::uint64_t heartbeat_count_ = 0;
   std::vector<Peer> peers_;
 };
 

@@ -5,13 +5,6 @@
 #include "services/device/device_status.h"
 
 namespace rackpool::device {
-namespace {
-
-// If both members fail at about the same time, neither is removed, so that the memory of either can
-// restore the shard.
-constexpr Duration kMaxSurvivorSilence = 3 * kHeartbeatInterval;
-
-}  // namespace
 
 const DeviceReport* MapPlanner::find_current_report(DeviceId device) const {
   const std::optional<DeviceReport>& report = view_.get_report(device);
@@ -24,8 +17,7 @@ const DeviceReport* MapPlanner::find_current_report(DeviceId device) const {
 bool MapPlanner::is_running(const ChainMember& member) const {
   const std::optional<DeviceReport>& report = view_.get_report(member.device);
   return member.exists() && is_live_[to_integer(member.device)] && report &&
-         report->find_replica(member.replica) != nullptr &&
-         view_.get_silence(member.device) <= kMaxSurvivorSilence;
+         report->find_replica(member.replica) != nullptr;
 }
 
 bool MapPlanner::has_ended(const ChainMember& member) const {
@@ -33,12 +25,12 @@ bool MapPlanner::has_ended(const ChainMember& member) const {
   return report != nullptr && report->find_replica(member.replica) == nullptr;
 }
 
-// A member can restart within kMaxSurvivorSilence, so only the survivor itself then knows that it
-// has outlived that member.
+// Only the survivor knows that it has outlived `member`. If both fail at about the same time,
+// neither is removed, so that the memory of either can restore the shard. RedundancyCheck relies on
+// it too.
 bool MapPlanner::should_remove(const ChainMember& member, const ChainMember& survivor) const {
-  return member.exists() && is_running(survivor) &&
-         (!is_live_[to_integer(member.device)] ||
-          (has_ended(member) && survivor.device == view_.own_device));
+  return member.exists() && survivor.device == view_.own_device && is_running(survivor) &&
+         (!is_live_[to_integer(member.device)] || has_ended(member));
 }
 
 bool MapPlanner::have_complete_members_ended(const ReplicaChain& chain) const {

@@ -166,9 +166,10 @@ class RunningDevice final : public DeviceProcess {
     });
   }
 
-  // The store's digest precedes the map's version, for invariant 3 of controller.h.
+  // Invariants 3 and 4 of controller.h need this order.
   std::shared_ptr<const ShardMap> fill_report(DeviceReport& report) const {
     report = identity_;
+    detector_.add_to_report(report);
     controller_->add_to_report(report);
     if (supervisor_) supervisor_->add_to_report(report);
     return host_->add_to_report(report);
@@ -185,7 +186,6 @@ class RunningDevice final : public DeviceProcess {
     if (!request) return {};
     ControlResponse response;
     const std::shared_ptr<const ShardMap> map = fill_report(response.report);
-    response.report.silence_ms = detector_.list_silence_ms();
     if (map && (map->geometry.pool_id != request->pool_id || map->version > request->map_version))
       response.map = *map;
     return encode_response(response);
@@ -197,6 +197,7 @@ class RunningDevice final : public DeviceProcess {
     const ControlRequest request = host_->add_to_report(own_report)
                                        ? ControlRequest{own_report.pool_id, own_report.map_version}
                                        : ControlRequest{};
+    const std::uint64_t heartbeat_number = detector_.begin_heartbeat();
     RACKPOOL_ASSIGN(
         response,
         client.call(encode_request(request), kHeartbeatTimeout).and_then(decode_response));
@@ -207,7 +208,7 @@ class RunningDevice final : public DeviceProcess {
           ErrorCode::invalid_argument,
           "ignored, because its --device or --pool-address contradicts this device's");
     }
-    detector_.record_response(std::move(response.report));
+    detector_.record_response(heartbeat_number, std::move(response.report));
     if (response.map) controller_->handle_peer_map(*response.map);
     return {};
   }

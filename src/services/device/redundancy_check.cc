@@ -1,0 +1,66 @@
+#include "services/device/redundancy_check.h"
+
+#include <algorithm>
+
+#include "services/device/failure_detector.h"
+
+namespace rackpool::device {
+
+const ShardMap* find_newest_map(const ControlResponses& responses) {
+  const ShardMap* newest_map = nullptr;
+  for (const std::optional<ControlResponse>& response : responses) {
+    if (response && response->map && response->map->device_count == responses.size() &&
+        (newest_map == nullptr || response->map->version > newest_map->version)) {
+      newest_map = &*response->map;
+    }
+  }
+  return newest_map;
+}
+
+bool is_member_running(const ControlResponses& responses, const ChainMember& member) {
+  const std::optional<ControlResponse>& response = responses.at(to_integer(member.device));
+  return response && response->report.find_replica(member.replica) != nullptr;
+}
+
+bool is_pool_available(const ControlResponses& responses, const ShardMap& map) {
+  return std::ranges::all_of(map.chains, [&](const ReplicaChain& chain) {
+    return is_member_running(responses, chain.head) &&
+           (!chain.tail.exists() || is_member_running(responses, chain.tail));
+  });
+}
+
+std::optional<bool> RedundancyCheck::add_round(const ControlResponses& responses) {
+  const ShardMap* const map = find_newest_map(responses);
+  if (map == nullptr || !map->is_redundant() || !is_pool_available(responses, *map)) return false;
+  std::vector<const DeviceReport*> reports;
+  const std::vector<std::size_t> member_counts = count_members(*map);
+  for (std::size_t device = 0; device < responses.size(); ++device) {
+    if (member_counts[device] != 0 && responses[device])
+      reports.push_back(&get_checked(responses[device]).report);
+  }
+  if (std::exchange(map_version_, map->version) != map->version) {
+    is_second_phase_ = false;
+    heartbeat_counts_.clear();
+  }
+  if (heartbeat_counts_.empty()) {
+    heartbeat_counts_.resize(responses.size());
+    for (const DeviceReport* const report : reports)
+      heartbeat_counts_[to_integer(report->device)] = report->heartbeat_count;
+  }
+  for (const DeviceReport* const report : reports) {
+    if (report->map_version != map->version || report->proposal_base_version == map->version)
+      return std::nullopt;
+    for (const DeviceReport* const peer : reports) {
+      const std::size_t index = to_integer(peer->device);
+      if (peer != report &&
+          (index >= report->answered_heartbeats.size() ||
+           report->answered_heartbeats[index] <= heartbeat_counts_[to_integer(report->device)])) {
+        return std::nullopt;
+      }
+    }
+  }
+  heartbeat_counts_.clear();
+  return std::exchange(is_second_phase_, true) ? std::optional(true) : std::nullopt;
+}
+
+}  // namespace rackpool::device

@@ -1,0 +1,38 @@
+// Decides whether a pool survives the loss of any one device. Two copies in the map do not prove
+// that, because a fault that has ended can still cause an exclusion.
+//
+// Only a member device proposes to remove a member, and only because of a silence between member
+// devices. So the check waits for these, in order:
+// 1. Every member device receives a heartbeat response from every other, to a request that it sent
+//    after the check began. That ends every silence.
+// 2. The same again. That replaces every report of such a silence.
+// 3. Every member device has the same map, and has announced no proposal from it. A later proposal
+//    is planned from a later view, by invariant 4 of controller.h.
+#pragma once
+
+#include "services/device/device_report.h"
+
+namespace rackpool::device {
+
+// By device id. A device that has not responded has nullopt.
+using ControlResponses = std::vector<std::optional<ControlResponse>>;
+
+// Returns null if no response has a map for that many devices.
+[[nodiscard]] const ShardMap* find_newest_map(const ControlResponses& responses);
+[[nodiscard]] bool is_member_running(const ControlResponses& responses, const ChainMember& member);
+// Whether every shard has a head, and all its members run.
+[[nodiscard]] bool is_pool_available(const ControlResponses& responses, const ShardMap& map);
+
+class RedundancyCheck {
+ public:
+  // Returns nullopt if it needs a further round, whose requests must be sent after this call.
+  [[nodiscard]] std::optional<bool> add_round(const ControlResponses& responses);
+
+ private:
+  std::uint64_t map_version_ = 0;
+  bool is_second_phase_ = false;
+  // Each device's `heartbeat_count` in the first round of the current phase.
+  std::vector<std::uint64_t> heartbeat_counts_;
+};
+
+}  // namespace rackpool::device
