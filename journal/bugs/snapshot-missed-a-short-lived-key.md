@@ -13,5 +13,11 @@ An atomic publish of checks could not serve as that fallback, since it is limite
 **Cost.** One addition for each erase: in the request of its compare-exchange on one device, and in a round trip of its own on several.
 A snapshot with an absent key loads the stripes after each pass.
 
-**Left.** `WATCH` of an absent key still overlooks an insert and an erase. A watch lasts so long that the stripes would abort most
-transactions in a busy pool. `EXEC` does check that the key is absent at its commit, so the transaction is serializable.
+**`WATCH` keeps this as a limit.** `EXEC` checks that the key is absent at its commit, so all that the transaction has read is current at that
+instant, and it is serializable. etcd's comparison with revision 0 has the same meaning. Each way to abort as Redis does costs more than it gives:
+
+| Option | Why not |
+|---|---|
+| Compare the stripes | By calculation, 100,000 erases/s of any tenant abort 42% of the watches of 1 ms, and 1,000 erases/s abort 99.6% of those of 1 s. One tenant could stop another's transactions |
+| `WATCH` inserts a tombstone | A read would need quota and a writable pool. The `GET` that usually follows erases the tombstone, and so aborts the transaction |
+| Each erase leaves a tombstone | It would have to stay for as long as any watch may last, so erasing would not free a full index |
