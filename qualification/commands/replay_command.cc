@@ -73,6 +73,10 @@ class ReplayCommand final : public Command {
                         "How long a node may lag before it is fenced (default: 1s)");
     add_duration_option(parser, "--round-trip-latency", options_.round_trip_latency,
                         "The latency profile, for example 750ns (default: off)");
+    parser
+        .add_option("--update-batch-size", options_.update_batch_size,
+                    "The most updates in one call; 1 means single puts (default: 64)")
+        ->check(CLI::Range(1U, replay::kMaxUpdateBatchSize));
     parser.add_flag("--memcpy-peer", options_.has_memcpy_peer,
                     "Also time each start's reads and checks by plain memcpy");
   }

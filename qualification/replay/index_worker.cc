@@ -65,7 +65,7 @@ IndexWorker::IndexWorker(Context& context, Node& node, std::uint32_t thread_inde
                        state_.key_checkers[load.tenant_index], random, schedule});
     const std::size_t stride = get_buffer_stride(tenant);
     buffer_bytes =
-        std::max({buffer_bytes, stride, std::min(stride * kMaxBatchSize, kMaxBatchBytes)});
+        std::max({buffer_bytes, stride, std::min(stride * kMaxUpdateBatchSize, kMaxBatchBytes)});
   }
   buffer_.resize(buffer_bytes + kValuePaddingBytes);
 }
@@ -81,19 +81,21 @@ void IndexWorker::insert_initial_keys() {
       if (other->tenant_index == load.tenant_index) rank = std::max(rank, other->key_count);
     }
     rank += node_index_ - load.first_node + thread_index_ * load.get_node_count();
-    // Each refusal waits for reclamation, so the keys after the first one are not attempted.
-    bool is_full = false;
-    while (rank < load.key_count) {
-      if (!is_full) {
-        const Status status = update_key(share, rank, /*is_timed=*/false);
-        if (has_error(status, ErrorCode::fenced)) continue;
-        is_full = !status;
+    const std::uint64_t rank_step = thread_count * load.get_node_count();
+    const std::size_t batch_size = get_update_batch_size(share);
+    // A refusal waits for reclamation, so the keys after the first one's batch are not attempted.
+    for (bool is_full = false; rank < load.key_count;) {
+      std::size_t count = 0;
+      for (; count < batch_size && rank < load.key_count; rank += rank_step) ranks_[count++] = rank;
+      const bool is_attempted = !is_full;
+      while (is_attempted && !run_update_batch(share, count, /*is_timed=*/false)) {
       }
-      if (is_full) {
-        share.checker.skip_initial_key(rank);
+      for (std::size_t index = 0; index < count; ++index) {
+        if (is_attempted && writes_[index].result) continue;
+        is_full = true;
+        share.checker.skip_initial_key(ranks_[index]);
         ++record_.initial_refused_count;
       }
-      rank += thread_count * load.get_node_count();
     }
   }
 }
@@ -147,19 +149,21 @@ bool IndexWorker::run_step(LoadShare& share, double due_seconds) {
     const bool is_timed = (timed_position * lookup_count >> 32) - index < batch_size;
     if (!run_lookup_batch(share, std::min(batch_size, lookup_count - index), is_timed)) return true;
   }
-  for (std::size_t index = 0; index < update_count; ++index) {
-    const bool is_timed = index == timed_position * update_count >> 32;
-    const Status status = update_key(share, share.sampler.sample_rank(share.random), is_timed);
-    if (!status) {
-      // A refusal has waited for reclamation. The load may have ended meanwhile.
-      record_.refused_count += has_error(status, ErrorCode::full);
-      if (has_error(status, ErrorCode::fenced) ||
-          Clock::now() >= state_.get_origin() + load.end_time) {
-        return true;
-      }
-    } else {
-      ++record_.update_count;
+  const std::size_t update_batch_size = get_update_batch_size(share);
+  for (std::size_t index = 0; index < update_count; index += update_batch_size) {
+    const bool is_timed = (timed_position * update_count >> 32) - index < update_batch_size;
+    const std::size_t count = std::min(update_batch_size, update_count - index);
+    for (std::uint64_t& rank : std::span(ranks_).first(count))
+      rank = share.sampler.sample_rank(share.random);
+    if (!run_update_batch(share, count, is_timed)) return true;
+    bool has_failure = false;
+    for (const Write& write : std::span(writes_).first(count)) {
+      record_.update_count += write.result.has_value();
+      record_.refused_count += has_error(write.result, ErrorCode::full);
+      has_failure |= !write.result;
     }
+    // A refusal has waited for reclamation. The load may have ended meanwhile.
+    if (has_failure && Clock::now() >= state_.get_origin() + load.end_time) return true;
   }
   for (std::size_t index = 0; index < erase_count; ++index) {
     if (!erase_key(share, share.sampler.sample_rank(share.random))) return true;
@@ -212,29 +216,49 @@ void IndexWorker::check_lookup(const LoadShare& share, std::size_t index) {
   }
 }
 
-Status IndexWorker::update_key(LoadShare& share, std::uint64_t rank, bool is_timed) {
+std::size_t IndexWorker::get_update_batch_size(const LoadShare& share) const {
+  return std::clamp<std::size_t>(kMaxBatchBytes / get_buffer_stride(share.tenant), 1,
+                                 context_.options.update_batch_size);
+}
+
+bool IndexWorker::run_update_batch(LoadShare& share, std::size_t count, bool is_timed) {
   Session* const session = session_.begin_operation();
-  if (session == nullptr) return make_error(ErrorCode::fenced);
-  const std::uint32_t ticket = share.checker.begin_update(rank);
-  const WriteId write_id{writer_, ticket != 0 ? ticket : ++record_.sequence};
-  const MutableBytes value(buffer_.data(), share.random.draw_between(share.load.min_value_bytes,
-                                                                     share.load.max_value_bytes));
-  generate_value(share.checker.get_key_hash(rank), write_id, value);
+  if (session == nullptr) return false;
+  const std::size_t stride = get_buffer_stride(share.tenant);
+  const std::span writes = std::span(writes_).first(count);
+  share.checker.begin_updates({ranks_.data(), count}, sequences_);
+  // In ascending order, because the padding of a value overlaps the next one.
+  for (std::size_t index = 0; index < count; ++index) {
+    if (sequences_[index] == 0) sequences_[index] = ++record_.sequence;
+    const MutableBytes value(
+        &buffer_[index * stride],
+        share.random.draw_between(share.load.min_value_bytes, share.load.max_value_bytes));
+    generate_value(share.checker.get_key_hash(ranks_[index]), {writer_, sequences_[index]}, value);
+    writes[index].key = make_key(share.tenant, ranks_[index]);
+    writes[index].value = value;
+  }
   const TimePoint begin_time = is_timed ? Clock::now() : TimePoint();
-  const Result<Version> version = session->put(make_key(share.tenant, rank), value);
-  if (!session_.end_operation(version)) return make_error(ErrorCode::fenced);
+  if (count == 1) {
+    writes[0].result = session->put(writes[0].key, writes[0].value);
+  } else {
+    std::ignore = session->put_batch(writes);
+  }
+  for (const Write& write : writes) {
+    if (!session_.end_operation(write.result)) return false;
+  }
   if (is_timed) {
     record_.latencies[state_.is_fault_in_effect()].update.record_latency(Clock::now() - begin_time);
   }
-  if (version) {
-    share.checker.end_update(rank, write_id);
-    return {};
+  for (std::size_t index = 0; index < count; ++index) {
+    const Result<Version>& result = writes[index].result;
+    if (result) {
+      share.checker.end_update(ranks_[index], {writer_, sequences_[index]});
+    } else if (!has_error(result, ErrorCode::full)) {
+      state_.report_error(concatenate(describe_key(share, ranks_[index]),
+                                      ": the update failed: ", result.error().describe()));
+    }
   }
-  if (!has_error(version, ErrorCode::full)) {
-    state_.report_error(concatenate(describe_key(share, rank),
-                                    ": the update failed: ", version.error().describe()));
-  }
-  return make_error(version.error().code);
+  return true;
 }
 
 // Returns false if the node is fenced.

@@ -20,6 +20,7 @@ class IndexWorker {
 
  private:
   static constexpr std::size_t kMaxBatchSize = 32;
+  static_assert(kMaxBatchSize <= kMaxUpdateBatchSize);
 
   // This thread's share of one load.
   struct LoadShare {
@@ -34,8 +35,10 @@ class IndexWorker {
   [[nodiscard]] bool run_step(LoadShare& share, double due_seconds);
   [[nodiscard]] bool run_lookup_batch(LoadShare& share, std::size_t count, bool is_timed);
   void check_lookup(const LoadShare& share, std::size_t index);
-  // Fails with `fenced` also if the outcome is unknown.
-  [[nodiscard]] Status update_key(LoadShare& share, std::uint64_t rank, bool is_timed);
+  [[nodiscard]] std::size_t get_update_batch_size(const LoadShare& share) const;
+  // Updates the keys of the first `count` of `ranks_`, and sets the results of `writes_`. Returns
+  // false if the node is fenced.
+  [[nodiscard]] bool run_update_batch(LoadShare& share, std::size_t count, bool is_timed);
   [[nodiscard]] bool erase_key(LoadShare& share, std::uint64_t rank);
   [[nodiscard]] std::string describe_key(const LoadShare& share, std::uint64_t rank) const;
 
@@ -52,7 +55,10 @@ class IndexWorker {
   std::vector<LoadShare> shares_;
   std::vector<std::byte> buffer_;
   std::array<Lookup, kMaxBatchSize> lookups_;
-  std::array<std::uint64_t, kMaxBatchSize> ranks_{};
+  std::array<Write, kMaxUpdateBatchSize> writes_;
+  std::array<std::uint32_t, kMaxUpdateBatchSize> sequences_{};
+  // Of the current batch of either kind.
+  std::array<std::uint64_t, kMaxUpdateBatchSize> ranks_{};
   std::array<std::uint32_t, kMaxBatchSize> floors_{};
 };
 

@@ -1,5 +1,6 @@
 #include "qualification/replay/key_checker.h"
 
+#include <array>
 #include <bit>
 
 namespace rackpool::replay {
@@ -24,7 +25,7 @@ void KeyChecker::mark_changed(std::uint64_t rank) {
 
 std::uint32_t KeyChecker::take_ticket(std::uint64_t rank) {
   if (!is_sampled(rank) || get_sample(rank).floor >= kMaxTicket) return 0;
-  return ++get_sample(rank).last_ticket;
+  return get_sample(rank).take_ticket();
 }
 
 std::uint32_t KeyChecker::begin_update(std::uint64_t rank) {
@@ -32,11 +33,27 @@ std::uint32_t KeyChecker::begin_update(std::uint64_t rank) {
   return take_ticket(rank);
 }
 
+void KeyChecker::begin_updates(std::span<const std::uint64_t> ranks,
+                               std::span<std::uint32_t> sequences) {
+  std::array<std::uint32_t, kSampleCount> tickets{};
+  for (std::size_t index = ranks.size(); index-- > 0;) {
+    const std::uint64_t rank = ranks[index];
+    std::uint32_t* const ticket = is_sampled(rank) ? &tickets[get_sample_index(rank)] : nullptr;
+    if (ticket != nullptr && *ticket != 0) {
+      sequences[index] = *ticket - 1;
+      continue;
+    }
+    sequences[index] = begin_update(rank);
+    if (ticket != nullptr) *ticket = sequences[index];
+  }
+}
+
 void KeyChecker::end_update(std::uint64_t rank, WriteId write_id) {
-  if (!is_sampled(rank) || get_sample(rank).floor >= kMaxTicket) return;
+  if (!is_sampled(rank) || write_id.sequence % 2 == 0 || get_sample(rank).floor >= kMaxTicket)
+    return;
   Sample& sample = get_sample(rank);
   completions_[write_id.writer * kSampleCount + get_sample_index(rank)] =
-      Completion{write_id.sequence, sample.last_ticket + 1};
+      Completion{write_id.sequence, sample.get_horizon()};
   store_maximum(sample.floor, write_id.sequence);
 }
 
@@ -49,7 +66,7 @@ std::uint32_t KeyChecker::begin_erase(std::uint64_t rank) {
 void KeyChecker::end_erase(std::uint64_t rank, std::uint32_t ticket, bool is_confirmed) {
   if (!is_sampled(rank)) return;
   Sample& sample = get_sample(rank);
-  store_maximum(sample.erase_horizon, sample.last_ticket + 1);
+  store_maximum(sample.erase_horizon, sample.get_horizon());
   --sample.active_erase_count;
   if (is_confirmed) store_maximum(sample.floor, ticket);
 }
@@ -62,8 +79,9 @@ bool KeyChecker::is_stale(std::uint64_t rank, std::uint32_t floor, Bytes value) 
   if (index >= completions_.size()) return true;
   const Completion latest = completions_[index];
   if (latest.ticket < write_id.sequence) return false;
-  // A later write by the same writer began after this one had returned.
-  return (latest.ticket == write_id.sequence ? latest.horizon : latest.ticket) <= floor;
+  // A later batch of the same writer began after this write had returned.
+  if (latest.ticket != (write_id.sequence | 1)) return latest.ticket <= floor;
+  return latest.horizon <= floor || latest.ticket == floor;
 }
 
 Verdict KeyChecker::check_absence(std::uint64_t rank, std::uint32_t floor) const {

@@ -9,6 +9,10 @@
 // 3. A lookup first loads its floor, the highest ticket of any write that has returned.
 // 4. The result of write W is stale if W's horizon is at most the floor.
 //
+// Tickets are odd. The writes of one key in a batch share a ticket. All but the last of them have
+// the even number below it as their sequence number, and are also stale if the floor is that
+// ticket.
+//
 // A write that is in flight, or whose process was killed, has no horizon and is never stale. No
 // step waits, so a paused node neither blocks nor weakens the check of any other write.
 #pragma once
@@ -35,7 +39,10 @@ class KeyChecker {
 
   // Returns the write's ticket, or 0 if the key is not sampled.
   [[nodiscard]] std::uint32_t begin_update(std::uint64_t rank);
-  // Only for an update that succeeded.
+  // The same for a batch, in which writes of one key take effect in order. Stores each write's
+  // sequence number.
+  void begin_updates(std::span<const std::uint64_t> ranks, std::span<std::uint32_t> sequences);
+  // Only for an update that succeeded, and after its whole batch has returned.
   void end_update(std::uint64_t rank, WriteId write_id);
   [[nodiscard]] std::uint32_t begin_erase(std::uint64_t rank);
   // `is_confirmed`: the erase returned success or not_found.
@@ -64,8 +71,12 @@ class KeyChecker {
   static constexpr std::uint64_t kSampleCount = 2 * kHotKeyCount;
 
   struct Sample {
+    // The first is 3, because the sequence number 0 means that a key is not sampled.
+    [[nodiscard]] std::uint32_t take_ticket() { return 2 * ++ticket_count + 1; }
+    [[nodiscard]] std::uint32_t get_horizon() const { return 2 * ticket_count + 3; }
+
     alignas(64) std::atomic<std::uint32_t> floor;
-    alignas(64) std::atomic<std::uint32_t> last_ticket;
+    alignas(64) std::atomic<std::uint32_t> ticket_count;
     std::atomic<std::uint32_t> active_erase_count;
     std::atomic<std::uint32_t> erase_horizon;
   };

@@ -8,6 +8,8 @@
 
 namespace rackpool::replay {
 
+inline constexpr std::uint32_t kMaxUpdateBatchSize = 64;
+
 struct ReplayOptions {
   // The rack's directory is created inside this one.
   std::filesystem::path parent_directory;
@@ -19,6 +21,8 @@ struct ReplayOptions {
   // doubles the load of the starts and holds a second copy of their bytes
   // (journal/decisions/replay.md).
   bool has_memcpy_peer = false;
+  // The most updates of one `put_batch`. 1 calls `put`.
+  std::uint32_t update_batch_size = kMaxUpdateBatchSize;
   bool is_native = false;
   // Several devices serve the pool over TCP.
   std::uint32_t device_count = 1;

@@ -56,6 +56,32 @@ TEST_F(KeyCheckerTest, PausedWriteMayLandLastAndDoesNotWeakenTheCheck) {
   EXPECT_EQ(check_write(paused), Verdict::stale_value);
 }
 
+TEST_F(KeyCheckerTest, OnlyTheLastWriteOfABatchOutlivesIt) {
+  std::array<std::uint32_t, 3> sequences{};
+  checker_.begin_updates(std::array<std::uint64_t, 3>{0, 777, 0}, sequences);
+  const WriteId first{0, sequences[0]};
+  const WriteId last{0, sequences[2]};
+  EXPECT_EQ(sequences[1], 0);
+  EXPECT_EQ(check_write(first), Verdict::correct);
+  checker_.end_update(0, first);
+  checker_.end_update(0, last);
+  EXPECT_EQ(check_write(first), Verdict::stale_value);
+  EXPECT_EQ(check_write(last), Verdict::correct);
+  complete_update(1);
+  EXPECT_EQ(check_write(first), Verdict::stale_value);
+  EXPECT_EQ(check_write(last), Verdict::stale_value);
+}
+
+TEST_F(KeyCheckerTest, EachWriteOfABatchMayFollowAConcurrentWrite) {
+  std::array<std::uint32_t, 2> sequences{};
+  checker_.begin_updates(std::array<std::uint64_t, 2>{0, 0}, sequences);
+  complete_update(1);
+  const std::uint32_t floor = checker_.begin_lookup(0);
+  for (const std::uint32_t sequence : sequences) checker_.end_update(0, {0, sequence});
+  for (const std::uint32_t sequence : sequences)
+    EXPECT_EQ(check_write({0, sequence}, floor), Verdict::correct);
+}
+
 TEST_F(KeyCheckerTest, AbsenceNeedsAnEraseThatIsNotOverwritten) {
   const WriteId first = complete_update(0);
   EXPECT_EQ(check_absence(0), Verdict::missing_value);
