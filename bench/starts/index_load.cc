@@ -22,6 +22,7 @@ constexpr std::uint32_t kMinValueBytes = 32;
 constexpr std::uint32_t kMaxValueBytes = 400;
 constexpr std::size_t kLookupsPerStep = 30;
 constexpr std::size_t kUpdatesPerStep = 3;
+constexpr std::size_t kMaxPendingCount = 63;
 
 using ValueBuffer = std::array<std::byte, kMaxValueBytes + kValuePaddingBytes>;
 
@@ -38,12 +39,22 @@ Key make_key(const std::uint64_t& rank) {
   return {"index-load", {reinterpret_cast<const char*>(&rank), sizeof rank}};
 }
 
-Status update_key(Session& session, std::uint64_t rank, Random& random) {
+void submit_update(Session& session, std::uint64_t rank, Random& random) {
   ValueBuffer buffer;
   const auto value = std::span(buffer).first(random.draw_between(kMinValueBytes, kMaxValueBytes));
   generate_value(mix_bits(rank), {.sequence = static_cast<std::uint32_t>(random.draw_bits())},
                  value);
-  RACKPOOL_TRY(session.put(make_key(rank), value));
+  session.put_async({make_key(rank), value});
+}
+
+// Waits for all pending updates if there are at least `min_count`.
+Status complete_updates(Session& session, std::size_t min_count = 1) {
+  if (session.get_pending_put_count() < min_count) return {};
+  std::array<PutCompletion, kMaxPendingCount> completions;
+  while (const std::size_t count = session.wait_for_completions(completions)) {
+    for (const PutCompletion& completion : std::span(completions).first(count))
+      RACKPOOL_TRY(completion.result);
+  }
   return {};
 }
 
@@ -63,9 +74,9 @@ Status run_step(const Load& load, Session& session, Random& random) {
     }
   }
   for (std::size_t index = 0; index < kUpdatesPerStep; ++index) {
-    RACKPOOL_TRY(update_key(session, load.sampler.sample_rank(random), random));
+    submit_update(session, load.sampler.sample_rank(random), random);
   }
-  return {};
+  return complete_updates(session, kMaxPendingCount);
 }
 
 Status run_thread(Load& load, std::uint32_t thread_index) {
@@ -73,8 +84,10 @@ Status run_thread(Load& load, std::uint32_t thread_index) {
   RACKPOOL_ASSIGN(session, node.open_session());
   Random random(thread_index);
   for (std::uint64_t rank = thread_index; rank < kKeyCount; rank += load.thread_count) {
-    RACKPOOL_TRY(update_key(session, rank, random));
+    submit_update(session, rank, random);
+    RACKPOOL_TRY(complete_updates(session, kMaxPendingCount));
   }
+  RACKPOOL_TRY(complete_updates(session));
   load.keys_inserted.arrive_and_wait();
   const double steps_per_s = load.lookups_per_s / kLookupsPerStep / load.thread_count;
   const auto start_time = Clock::now();
@@ -84,6 +97,7 @@ Status run_thread(Load& load, std::uint32_t thread_index) {
     for (; step_count < elapsed.count() * steps_per_s && !load.is_stopping; ++step_count) {
       RACKPOOL_TRY(run_step(load, session, random));
     }
+    RACKPOOL_TRY(complete_updates(session));
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   load.step_count += step_count;
