@@ -94,6 +94,17 @@ TEST_F(ReplicaFilesTest, StopRecreatesADeletedSessionRecord) {
   EXPECT_EQ(count_replicas(), 1);
 }
 
+TEST_F(ReplicaFilesTest, RunningReplicaRecreatesADeletedSessionRecord) {
+  ASSERT_TRUE(fs::remove(fs::path("/dev/shm/.rackpool-sessions-" + std::to_string(geteuid())) /
+                         std::to_string(to_integer(id_))));
+  replica_->handle_tick();
+  EXPECT_EQ(count_replicas(), 1);
+  fs::copy(memory_, copy_);
+  ASSERT_TRUE(replica_->record_progress(1, 2));
+  restore_old_memory();
+  EXPECT_EQ(count_replicas(), 0);
+}
+
 TEST_F(ReplicaFilesTest, SessionRecordIsRemovedWithTheLastLink) {
   replica_.reset();
   const ReplicaId restored_id{to_integer(id_) - 1};

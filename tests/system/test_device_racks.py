@@ -185,8 +185,6 @@ def test_device_that_left_before_a_power_failure_is_not_served(make_rack, signal
     rack.put_value("key", b"new")
     get_token = ("lock", "name", "--", "sh", "-c", "echo $RACKPOOL_FENCING_TOKEN")
     token = int(rack.run_command(*get_token).stdout)
-    wait_until(lambda: (rack.directory / "nodes/device-0.map").read_bytes()
-               == (get_memory_directory(rack, 0) / "map").read_bytes())
     rack.run_command("fault", "kill", "--pool")
     for device in (0, 2):
         inject_device_fault(rack, "erase", device)

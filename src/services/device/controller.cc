@@ -146,8 +146,9 @@ bool Controller::handle_result(const RackView& view, const ShardMap* map,
   }
   if (is_store_current) {
     const DeviceReport& report = view.get_own_report();
-    is_new = !report.has_adopted_map || report.map_version != stored_map->version;
     host_.adopt_map(*stored_map);
+    is_new = (!report.has_adopted_map || report.map_version != stored_map->version) &&
+             host_.get_map()->version >= stored_map->version;
     next_poll_time_ = clock_.get_time() + kStorePollInterval;
   } else {
     outdated_value_ = *result;

@@ -119,6 +119,9 @@ class MappedReplica final : public shard::ReplicaMemory {
     return std::atomic_ref(header_.change_count).load() >= expected_count;
   }
 
+  // Without the record, a kill of this process would lose the replica.
+  void handle_tick() override { std::ignore = record_->recreate_if_deleted(); }
+
  private:
   ReplicaHeader& header_;
   const std::size_t size_;

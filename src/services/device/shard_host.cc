@@ -4,8 +4,6 @@
 
 #include "core/base/errors.h"
 #include "core/pool/creation/shard_plan.h"
-#include "services/support/file_replacement.h"
-#include "services/support/files.h"
 
 namespace rackpool::device {
 namespace {
@@ -29,15 +27,30 @@ void log_changes(const ShardMap* previous, const ShardMap& map) {
   }
 }
 
+// Whether `map` gives a head on this device a new term that may lack an earlier complete member.
+// After a power failure, only `map` would show that the memory of that member is old.
+bool may_exclude_copy(const ShardMap& previous, const ShardMap& map,
+                      const shard::ShardServer& server) {
+  return std::ranges::any_of(server.list_replicas(), [&](const shard::ReplicaStatus& status) {
+    const ReplicaChain& before = previous.get_chain(status.shard);
+    const ReplicaChain& after = map.get_chain(status.shard);
+    const bool has_only_gained_member = after.term == before.term + 1 && !before.tail.exists() &&
+                                        (before.term == 0 || before.head == after.head);
+    return after.head.replica == status.replica && after.term != before.term &&
+           !has_only_gained_member;
+  });
+}
+
 }  // namespace
 
 ShardHost::ShardHost(ShardHostOptions options)
-    : options_(std::move(options)), files_(options_.memory_directory) {
+    : options_(std::move(options)),
+      files_(options_.memory_directory),
+      map_file_(options_.map_file) {
   for (const std::filesystem::path& path : files_.list_stale_paths())
     spdlog::warn("{} counts as lost: its session record is newer or missing", path.native());
   std::optional<ShardMap> map = files_.load_map();
-  if (Result<ShardMap> persisted =
-          ShardMap::decode(to_bytes(daemon::read_file(options_.map_file).value_or("")));
+  if (std::optional<ShardMap> persisted = map_file_.get_map();
       persisted && persisted->device_count == options_.device_count &&
       (!map || (persisted->geometry.pool_id == map->geometry.pool_id &&
                 persisted->version > map->version))) {
@@ -77,6 +90,7 @@ void ShardHost::adopt_map(const ShardMap& map) {
     is_replaced_ = true;
     return options_.on_pool_replaced();
   }
+  if (is_adopted && may_exclude_copy(*state.map, map, *state.server) && !save_to_disk(map)) return;
   if (!is_adopted) state.server = &options_.start_server(map);
   state.server->adopt_map(map);
   log_changes(is_adopted ? state.map.get() : nullptr, map);
@@ -131,16 +145,15 @@ void ShardHost::remove_unused_files() {
   files_.remove_replicas_except(report.replicas);
 }
 
-void ShardHost::persist_map() {
-  const State state = get_state();
-  if (state.server == nullptr || state.map == persisted_map_) return;
-  const std::vector<std::byte> bytes = state.map->encode();
-  const Status status =
-      replace_file(options_.map_file, {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
-                   Durability::power_loss);
-  if (status) persisted_map_ = state.map;
-  if (!std::exchange(has_persist_error_, !status) && !status)
+bool ShardHost::save_to_disk(const ShardMap& map) {
+  const Status status = map_file_.save_map(map);
+  if (!has_persist_error_.exchange(!status) && !status)
     spdlog::error("cannot write the shard map to the disk: {}", status.error().message);
+  return status.has_value();
+}
+
+void ShardHost::persist_map() {
+  if (const State state = get_state(); state.server != nullptr) save_to_disk(*state.map);
 }
 
 std::shared_ptr<const ShardMap> ShardHost::add_to_report(DeviceReport& report) const {

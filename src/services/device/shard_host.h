@@ -4,14 +4,13 @@
 #include <functional>
 
 #include "services/device/controller.h"
+#include "services/device/map_file.h"
 #include "services/device/replica_files.h"
 
 namespace rackpool::device {
 
 struct ShardHostOptions {
   std::filesystem::path memory_directory;
-  // A copy of the latest map on a disk. After a power failure, it proves that a device which failed
-  // or stopped earlier is no longer a member of its shards.
   std::filesystem::path map_file;
   // For a new pool.
   PoolOptions pool;
@@ -28,6 +27,8 @@ class ShardHost final : public ReplicaHost {
   explicit ShardHost(ShardHostOptions options);
 
   [[nodiscard]] std::shared_ptr<const ShardMap> get_map() const override;
+  // Waits for the disk if a replica of this device may then continue without a complete copy. If
+  // that write fails, it ignores `map`.
   void adopt_map(const ShardMap& map) override;
   void adopt_peer_map(const ShardMap& map) override;
   [[nodiscard]] Result<ShardMap> create_map() override;
@@ -50,15 +51,16 @@ class ShardHost final : public ReplicaHost {
   };
 
   [[nodiscard]] State get_state() const;
+  // Logs a failure, and returns whether it succeeded.
+  bool save_to_disk(const ShardMap& map);
   [[nodiscard]] bool may_be_named(const ShardMap& map, const ReplicaReport& saved) const;
 
   const ShardHostOptions options_;
   const ReplicaFiles files_;
   // The map that an earlier process saved, or null.
   std::shared_ptr<const ShardMap> saved_map_;
-  // For `persist_map`: the latest map that it wrote, and whether its latest write failed.
-  std::shared_ptr<const ShardMap> persisted_map_;
-  bool has_persist_error_ = false;
+  MapFile map_file_;
+  std::atomic<bool> has_persist_error_{false};
   // Serialises adoptions, and guards `is_replaced_`.
   std::mutex adoption_mutex_;
   bool is_replaced_ = false;

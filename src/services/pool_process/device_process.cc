@@ -155,6 +155,7 @@ class RunningDevice final : public DeviceProcess {
       host_->remove_unused_files();
       return kControllerInterval;
     });
+    threads_.emplace_back([this](const std::stop_token& stop) { adopt_peer_maps(stop); });
     start_thread("device-map", [this] {
       host_->persist_map();
       return kControllerInterval;
@@ -209,8 +210,23 @@ class RunningDevice final : public DeviceProcess {
           "ignored, because its --device or --pool-address contradicts this device's");
     }
     detector_.record_response(heartbeat_number, std::move(response.report));
-    if (response.map) controller_->handle_peer_map(*response.map);
+    if (!response.map) return {};
+    const std::lock_guard lock(peer_map_mutex_);
+    if (!peer_map_ || peer_map_->version < response.map->version)
+      peer_map_ = std::move(response.map);
+    peer_map_condition_.notify_one();
     return {};
+  }
+
+  // An adoption can wait for the disk, so it must not delay a heartbeat.
+  void adopt_peer_maps(const std::stop_token& stop) {
+    std::unique_lock lock(peer_map_mutex_);
+    while (peer_map_condition_.wait(lock, stop, [this] { return peer_map_.has_value(); })) {
+      const ShardMap map = get_checked(std::exchange(peer_map_, std::nullopt));
+      lock.unlock();
+      controller_->handle_peer_map(map);
+      lock.lock();
+    }
   }
 
   Clock& clock_ = get_system_clock();
@@ -225,6 +241,10 @@ class RunningDevice final : public DeviceProcess {
   std::unique_ptr<Controller> controller_;
   std::unique_ptr<tcp::DeviceServer> server_;
   std::atomic<bool> is_cut_{false};
+  std::mutex peer_map_mutex_;
+  std::condition_variable_any peer_map_condition_;
+  // The newest that a heartbeat has received since the last adoption.
+  std::optional<ShardMap> peer_map_;
   std::vector<std::jthread> threads_;
 };
 

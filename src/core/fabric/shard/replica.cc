@@ -167,6 +167,7 @@ void Replica::detach_all_ports() noexcept {
 void Replica::handle_tick() {
   const std::scoped_lock lock(mutex_);
   if (!memory_->is_intact()) end_replica();
+  memory_->handle_tick();
   if (head_term_.load() != 0) ++tick_count_;
   if (stream_) stream_->handle_tick();
 }

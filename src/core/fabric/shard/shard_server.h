@@ -37,6 +37,8 @@ class ReplicaMemory {
   }
   // Checked after each read.
   [[nodiscard]] virtual bool is_intact() const { return true; }
+  // Called every kTickInterval, and never during `record_progress`.
+  virtual void handle_tick() {}
 };
 
 enum class ReplicaOrigin : std::uint8_t {
