@@ -55,6 +55,9 @@ election and no command message, and a heartbeat request changes nothing, so `st
   third device still had the erased member's report, and removed the restarted one, whose memory was intact.
   The first guess, a late compare-and-swap, was wrong. Only the survivor now removes a restarted member.
   3,000 seeds then passed.
+- A device that no node reaches detects that itself. Waiting links poll all devices in rotation, so polls on its peers for
+  750 ms without any request of its own prove the cut. Reports by nodes would need a new message and a vote among nodes. The
+  state lasts until a node's next request: otherwise the polls would end with the failover, and the repair would use it again.
 - After a restart of both members, the memory with the higher stream position wins. That detects one old
   memory, but not two, so devices also keep the records of a single pool.
 - Copies do not move back to a device that returns late. A chain has two members, so a move would first give

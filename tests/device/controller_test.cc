@@ -18,6 +18,7 @@ Duration wait_for_redundancy(VirtualRack& rack) {
 }
 
 Duration wait_for_confirmation(VirtualRack& rack) {
+  if (rack.confirm_redundancy()) return {};
   return rack.run_until([&] { return rack.confirm_redundancy(); });
 }
 
@@ -90,6 +91,27 @@ TEST_F(ControllerTest, OneFailedLinkExcludesOneOfItsEnds) {
   EXPECT_EQ(std::ranges::count(count_members(map), 0), 1);
   rack.run_for(10s);
   EXPECT_EQ(rack.get_stored_map().version, map.version);
+}
+
+TEST_F(ControllerTest, DeviceThatNoNodeReachesIsExcludedUntilOneDoes) {
+  rack.isolated_devices = {0};
+  EXPECT_LE(wait_for_availability(rack), 1s);
+  ASSERT_NE(wait_for_confirmation(rack), kNever);
+  const ShardMap map = rack.get_stored_map();
+  EXPECT_EQ(count_members(map)[0], 0);
+  rack.run_for(10s);
+  EXPECT_EQ(rack.get_stored_map().version, map.version);
+  rack.isolated_devices.clear();
+  rack.kill_device(1);
+  ASSERT_NE(wait_for_confirmation(rack), kNever);
+  EXPECT_NE(count_members(rack.get_stored_map())[0], 0);
+}
+
+TEST_F(ControllerTest, NodesThatReachOnlyOneDeviceExcludeNone) {
+  const std::vector<ReplicaChain> chains = rack.get_stored_map().chains;
+  rack.isolated_devices = {0, 1, 2};
+  rack.run_for(10s);
+  EXPECT_EQ(rack.get_stored_map().chains, chains);
 }
 
 TEST_F(ControllerTest, RedundancyIsNotConfirmedWhileAProposalCanTakeEffect) {

@@ -253,9 +253,16 @@ class VirtualRack {
   std::vector<std::unique_ptr<VirtualProcess>> processes;
   // Either order cuts the link, because a heartbeat needs both directions.
   std::set<std::pair<std::uint32_t, std::uint32_t>> cut_links;
+  // No node reaches them.
+  std::set<std::uint32_t> isolated_devices;
   std::mt19937 random;
 
  private:
+  // Nodes poll every device while they wait, and otherwise use only members.
+  [[nodiscard]] shard::NodeTraffic get_node_traffic(std::uint32_t id) const {
+    if (isolated_devices.contains(id)) return {};
+    return {!is_available_ || !processes[id]->running.empty(), is_available_ ? 0U : 1U};
+  }
   [[nodiscard]] bool is_running(std::uint32_t id) const {
     return processes[id] && !processes[id]->is_paused;
   }
@@ -273,6 +280,10 @@ class VirtualRack {
   // Any head that serves its term may acknowledge a write, even if the store has a later term.
   bool try_write(std::uint32_t id, const ShardMap& map, ShardId shard) {
     const ReplicaChain& chain = map.get_chain(shard);
+    if (isolated_devices.contains(id) ||
+        (chain.is_tail_complete && isolated_devices.contains(to_integer(chain.tail.device)))) {
+      return false;
+    }
     const auto find_replica = [&](const ChainMember& member) -> ReplicaReport* {
       const std::uint32_t device = to_integer(member.device);
       if (!are_connected(id, device) || !processes[device]->running.contains(shard)) return nullptr;
@@ -309,7 +320,7 @@ class VirtualRack {
     for (const std::uint32_t id : order) {
       if (!is_running(id)) continue;
       VirtualProcess& process = *processes[id];
-      process.detector.count_elapsed_time();
+      process.detector.count_elapsed_time(get_node_traffic(id));
       for (std::uint32_t peer = 0; peer < processes.size(); ++peer) {
         if (peer != id && (step_count_ + id + peer) % 2 == 0 && are_connected(id, peer))
           exchange_heartbeat(process, *processes[peer]);

@@ -121,6 +121,37 @@ def test_packets_to_the_etcd_leader_are_lost(make_rack):
         rack.run_command("down", reap_timeout=0)
 
 
+@needs_root
+@pytest.mark.parametrize("direction", ["dst", "src"])
+def test_device_that_reaches_its_peers_but_no_node_is_excluded(create_rack, tmp_path, direction):
+    """The nodes use a second address of device 0, whose packets are then lost."""
+    devices, nodes = create_rack(), create_rack()
+    devices.run_command("credentials", tmp_path / "credentials")
+    config = tmp_path / "rackpool.toml"
+    config.write_text('[pool]\nnodes = 2\nsize = "128MiB"\nthreads = 1\n'
+                      'credentials = "credentials"\n')
+    addresses = "127.0.0.2:7470,127.0.0.3:7480,127.0.0.4:7490"
+    with enter_network_namespace():
+        for device in range(3):
+            devices.run_command("pool", "--detach", config=config, pool_address=addresses,
+                                device=device, listen=f"0.0.0.0:{7470 + 10 * device}")
+        wait_for_repair(devices, 3)
+        for node in range(2):
+            nodes.run_command("node", "--detach", config=config, node=node,
+                              pool_address=addresses.replace("127.0.0.2", "127.0.0.9"))
+        values, incarnations = put_values(nodes), list_incarnations(nodes)
+        subprocess.run(["tc", "-batch", "-"], check=True, text=True, input=f"""
+            class add dev lo parent 1: classid 1:1 htb rate 1gbit quantum 9000
+            qdisc add dev lo parent 1:1 pfifo limit 0
+            filter add dev lo parent 1: u32 match ip {direction} 127.0.0.9 flowid 1:1""")
+        values |= put_values(nodes, "later")
+        wait_for_repair(nodes, 2)
+        assert_values(nodes, values)
+        assert list_incarnations(nodes) == incarnations
+        for rack in (nodes, devices):
+            rack.run_command("down", reap_timeout=0)
+
+
 @needs_library
 def test_false_suspicions_cost_only_time(make_rack):
     """Each pause lasts about as long as the failure timeout, and may hit a failover or a repair."""

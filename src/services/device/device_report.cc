@@ -14,6 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdGeneration, number, founder_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceReport, device, address_digest, process_id, pool_id,
                                    map_version, has_adopted_map, replicas, saved_replicas,
                                    has_space, silence_ms, heartbeat_count, answered_heartbeats,
+                                   poll_count, unreached_period_count, is_isolated,
                                    proposal_base_version, store_digest, generation, has_etcd_member,
                                    is_etcd_member_current)
 

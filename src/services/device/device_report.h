@@ -51,6 +51,12 @@ struct DeviceReport {
   // The number of the latest heartbeat request, and of the latest that each device has answered.
   std::uint64_t heartbeat_count = 0;
   std::vector<std::uint64_t> answered_heartbeats;
+  // The sum of NodeTraffic::poll_count.
+  std::uint64_t poll_count = 0;
+  // For how many periods in a row nodes have polled other devices, but sent nothing to this one.
+  std::uint32_t unreached_period_count = 0;
+  // Whether that has lasted too long. It ends with the next request of a node.
+  bool is_isolated = false;
   // The version that the latest announced proposal replaces. It is read after the heartbeats, and
   // before `map_version`.
   std::uint64_t proposal_base_version = 0;

@@ -104,7 +104,7 @@ std::optional<DeviceSetStatus> query_devices(const PoolLocation& location, Durat
     if (!response) continue;
     const DeviceReport& report = response->report;
     device = {addresses[index],
-              report.has_adopted_map,
+              report.has_adopted_map && !report.is_isolated,
               true,
               static_cast<std::uint32_t>(report.replicas.size()),
               report.is_etcd_member_current,

@@ -15,7 +15,7 @@ inline constexpr Duration kQueryTimeout = std::chrono::seconds(1);
 
 struct DeviceStatus {
   std::string address;
-  // Whether the device has responded, and has the pool's map.
+  // Whether the device has responded, has the pool's map, and is reached by the nodes.
   bool is_serving = false;
   bool has_responded = false;
   std::uint32_t replica_count = 0;

@@ -63,8 +63,10 @@ bool RackView::has_all_reports() const {
 
 std::optional<std::vector<bool>> select_live_devices(const RackView& view, const ShardMap& map) {
   std::vector<bool> is_live(view.reports.size());
-  for (std::size_t device = 0; device < is_live.size(); ++device)
-    is_live[device] = !is_silent_towards_all(view, device);
+  for (std::size_t device = 0; device < is_live.size(); ++device) {
+    const std::optional<DeviceReport>& report = view.reports[device];
+    is_live[device] = !is_silent_towards_all(view, device) && !(report && report->is_isolated);
+  }
   const std::vector<std::size_t> member_counts = count_members(map);
   while (exclude_worst_device(view, member_counts, is_live)) {
   }
@@ -82,13 +84,29 @@ FailureDetector::FailureDetector(DeviceId own_device, std::uint32_t device_count
       last_count_time_(clock.get_time()),
       peers_(device_count) {}
 
-void FailureDetector::count_elapsed_time() {
+void FailureDetector::count_elapsed_time(const shard::NodeTraffic& traffic) {
   const std::lock_guard lock(mutex_);
   const TimePoint now = clock_.get_time();
   const Duration step = std::min<Duration>(now - last_count_time_, kHeartbeatInterval * 3 / 2);
   last_count_time_ = now;
   for (Peer& peer : peers_) peer.silence = std::min(peer.silence + step, kMaxSilence);
   peers_[to_integer(own_device_)].silence = {};
+  poll_count_ += traffic.poll_count;
+  if (traffic.has_request) isolation_ = {};
+  update_isolation(step);
+}
+
+// One link's rotation must have passed this device twice.
+void FailureDetector::update_isolation(Duration step) {
+  Isolation& state = isolation_;
+  state.period_time += step;
+  if (state.period_time < kIsolationPeriod) return;
+  state.period_time = {};
+  const std::uint64_t poll_count = std::exchange(state.period_poll_count, 0);
+  state.poll_count = poll_count == 0 ? 0 : state.poll_count + poll_count;
+  state.period_count = poll_count == 0 ? 0 : state.period_count + 1;
+  state.is_isolated |=
+      state.period_count >= kIsolationPeriodCount && state.poll_count >= 2 * peers_.size();
 }
 
 std::uint64_t FailureDetector::begin_heartbeat() {
@@ -99,12 +117,17 @@ std::uint64_t FailureDetector::begin_heartbeat() {
 void FailureDetector::record_response(std::uint64_t heartbeat_number, DeviceReport report) {
   const std::lock_guard lock(mutex_);
   Peer& peer = peers_.at(to_integer(report.device));
+  if (peer.report && report.poll_count > peer.report->poll_count)
+    isolation_.period_poll_count += report.poll_count - peer.report->poll_count;
   peer = {{}, std::move(report), heartbeat_number};
 }
 
 void FailureDetector::add_to_report(DeviceReport& report) const {
   const std::lock_guard lock(mutex_);
   report.heartbeat_count = heartbeat_count_;
+  report.poll_count = poll_count_;
+  report.unreached_period_count = isolation_.period_count;
+  report.is_isolated = isolation_.is_isolated;
   for (const Peer& peer : peers_) {
     report.silence_ms.push_back(peer.silence / std::chrono::milliseconds(1));
     report.answered_heartbeats.push_back(peer.answered_heartbeat);

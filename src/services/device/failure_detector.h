@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/base/checked_optional.h"
+#include "core/fabric/shard/shard_server.h"
 #include "services/device/device_report.h"
 #include "services/support/clock.h"
 
@@ -13,6 +14,9 @@ inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(50);
 inline constexpr Duration kFailureTimeout = std::chrono::milliseconds(400);
 // If only the link between two devices is silent for this long, one of them counts as failed.
 inline constexpr Duration kLinkFailureTimeout = std::chrono::milliseconds(700);
+// A device counts as failed if nodes wait, but none reaches it, for that many periods.
+inline constexpr Duration kIsolationPeriod = std::chrono::milliseconds(250);
+inline constexpr std::uint32_t kIsolationPeriodCount = 3;
 
 // What one device knows of all devices. Each vector is indexed by device id.
 struct RackView {
@@ -45,14 +49,14 @@ class FailureDetector {
   FailureDetector(DeviceId own_device, std::uint32_t device_count, Clock& clock);
 
   // To be called every kHeartbeatInterval. Time during which this process did not run counts
-  // against no device.
-  void count_elapsed_time();
+  // against no device. `traffic` has arrived since the previous call.
+  void count_elapsed_time(const shard::NodeTraffic& traffic);
   // Returns the number of a request that the caller sends afterwards.
   [[nodiscard]] std::uint64_t begin_heartbeat();
   // `report` is a response, so the link to its device works in both directions.
   void record_response(std::uint64_t heartbeat_number, DeviceReport report);
 
-  // Sets `silence_ms`, `heartbeat_count` and `answered_heartbeats`.
+  // Sets the fields from `silence_ms` to `is_isolated`.
   void add_to_report(DeviceReport& report) const;
   [[nodiscard]] RackView get_view(DeviceReport own_report) const;
 
@@ -63,11 +67,25 @@ class FailureDetector {
     std::uint64_t answered_heartbeat = 0;
   };
 
+  // Since a node last reached this device.
+  struct Isolation {
+    Duration period_time{};
+    // Received by the other devices in the current period, and in the counted ones.
+    std::uint64_t period_poll_count = 0;
+    std::uint64_t poll_count = 0;
+    std::uint32_t period_count = 0;
+    bool is_isolated = false;
+  };
+
+  void update_isolation(Duration step);
+
   const DeviceId own_device_;
   Clock& clock_;
   mutable std::mutex mutex_;
   TimePoint last_count_time_;
   std::uint64_t heartbeat_count_ = 0;
+  std::uint64_t poll_count_ = 0;
+  Isolation isolation_;
   std::vector<Peer> peers_;
 };
 

@@ -38,7 +38,12 @@ std::optional<bool> RedundancyCheck::add_round(const ControlResponses& responses
     if (member_counts[device] != 0 && responses[device])
       reports.push_back(&get_checked(responses[device]).report);
   }
-  if (std::exchange(map_version_, map->version) != map->version) {
+  // One period also follows the last polls of any wait.
+  const auto may_be_isolated = [](const DeviceReport* report) {
+    return report->is_isolated || report->unreached_period_count > 1;
+  };
+  if (std::exchange(map_version_, map->version) != map->version ||
+      std::ranges::any_of(reports, may_be_isolated)) {
     is_second_phase_ = false;
     heartbeat_counts_.clear();
   }

@@ -2,7 +2,8 @@
 // that, because a fault that has ended can still cause an exclusion.
 //
 // Only a member device proposes to remove a member, and only because of a silence between member
-// devices. So the check waits for these, in order:
+// devices, or of its isolation from the nodes, which starts the check again. So the check waits for
+// these, in order:
 // 1. Every member device receives a heartbeat response from every other, to a request that it sent
 //    after the check began. That ends every silence.
 // 2. The same again. That replaces every report of such a silence.

@@ -156,6 +156,11 @@ void ShardHost::persist_map() {
   if (const State state = get_state(); state.server != nullptr) save_to_disk(*state.map);
 }
 
+shard::NodeTraffic ShardHost::take_node_traffic() {
+  shard::ShardServer* const server = get_state().server;
+  return server != nullptr ? server->take_node_traffic() : shard::NodeTraffic{.has_request = true};
+}
+
 std::shared_ptr<const ShardMap> ShardHost::add_to_report(DeviceReport& report) const {
   State state = get_state();
   if (!state.map) return nullptr;

@@ -39,6 +39,8 @@ class ShardHost final : public ReplicaHost {
   void remove_unused_files();
   // Writes a newly adopted map to `map_file`. For a thread of its own, since it waits for the disk.
   void persist_map();
+  // No node can use a device without a map, which therefore counts as reached.
+  [[nodiscard]] shard::NodeTraffic take_node_traffic();
   // Sets the map's fields and both lists of replicas, and returns the adopted map or null.
   std::shared_ptr<const ShardMap> add_to_report(DeviceReport& report) const;
 

@@ -134,7 +134,7 @@ class RunningDevice final : public DeviceProcess {
 
   void start_threads() {
     start_thread("device-timer", [this] {
-      detector_.count_elapsed_time();
+      detector_.count_elapsed_time(host_->take_node_traffic());
       return kControllerInterval;
     });
     for (std::uint32_t peer = 0; peer < addresses_.size(); ++peer) {

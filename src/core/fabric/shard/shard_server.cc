@@ -73,6 +73,8 @@ class ShardServer::Implementation {
   DeviceTransport& transport;
   // Held while the map or the set of replicas changes.
   std::mutex control_mutex;
+  std::atomic<bool> has_node_request{false};
+  std::atomic<std::uint64_t> poll_count{0};
 
  private:
   struct alignas(kLineBytes) Slot {
@@ -101,6 +103,9 @@ std::optional<std::size_t> ShardServer::handle_request(Bytes message, const Repl
   }
   const RequestHeader& header = request->header;
   const bool is_map_request = header.type == RequestType::get_map;
+  if (header.type != RequestType::replicate && !implementation_->has_node_request.load())
+    implementation_->has_node_request.store(true);
+  if (is_map_request && header.pool_id != 0) implementation_->poll_count.fetch_add(1);
   const std::uint64_t pool_id = implementation_->first_map.geometry.pool_id;
   if (header.pool_id != pool_id && !(is_map_request && header.pool_id == 0)) {
     return write_response(
@@ -181,6 +186,11 @@ void ShardServer::adopt_map(const ShardMap& map) {
 }
 
 std::shared_ptr<const ShardMap> ShardServer::get_map() const { return implementation_->get_map(); }
+
+NodeTraffic ShardServer::take_node_traffic() {
+  return {implementation_->has_node_request.exchange(false),
+          implementation_->poll_count.exchange(0)};
+}
 
 std::vector<ReplicaStatus> ShardServer::list_replicas() const {
   std::vector<ReplicaStatus> statuses;

@@ -59,6 +59,13 @@ struct ReplicaStatus {
   bool is_copy_complete = false;
 };
 
+// What nodes and commands have sent to a device.
+struct NodeTraffic {
+  bool has_request = false;
+  // A link polls all devices in rotation for the map, and only while one of its calls waits.
+  std::uint64_t poll_count = 0;
+};
+
 // Names a request's connection and its position there. The server only passes it back.
 struct ReplyAddress {
   std::uint64_t connection = 0;
@@ -125,6 +132,8 @@ class ShardServer {
   void adopt_map(const ShardMap& map);
   [[nodiscard]] std::shared_ptr<const ShardMap> get_map() const;
   [[nodiscard]] std::vector<ReplicaStatus> list_replicas() const;
+  // Returns the traffic since the previous call.
+  [[nodiscard]] NodeTraffic take_node_traffic();
 
  private:
   class Implementation;
