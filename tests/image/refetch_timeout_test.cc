@@ -44,19 +44,27 @@ class RefetchTimeoutTest : public StoreFixture {
     return layer;
   }
 
-  Read start_read(const Chain& chain, const TarEntry& entry, Duration queue_duration = {}) {
+  Read start_call(const std::function<Status()>& call) {
     ++active_read_count_;
-    const auto read_file = [=, this, arrival_time = clock_.get_time() - queue_duration] {
-      const MergedTree tree(chain.get_tree());
-      std::string bytes(entry.contents.size(), '\0');
-      const auto output = std::as_writable_bytes(std::span(bytes));
-      Status status =
-          chain.read(tree.find_file(entry.path).value()->get_range(0, output), arrival_time);
-      EXPECT_TRUE(!status || bytes == entry.contents);
+    return reads_.emplace_back(std::async(std::launch::async, [=, this] {
+      Status status = call();
       --active_read_count_;
       return status;
-    };
-    return reads_.emplace_back(std::async(std::launch::async, read_file));
+    }));
+  }
+
+  static Status read_file(const Chain& chain, const TarEntry& entry, TimePoint arrival_time) {
+    const MergedTree tree(chain.get_tree());
+    std::string bytes(entry.contents.size(), '\0');
+    const auto output = std::as_writable_bytes(std::span(bytes));
+    Status status =
+        chain.read(tree.find_file(entry.path).value()->get_range(0, output), arrival_time);
+    EXPECT_TRUE(!status || bytes == entry.contents);
+    return status;
+  }
+
+  Read start_read(const Chain& chain, const TarEntry& entry, Duration queue_duration = {}) {
+    return start_call(std::bind_front(read_file, chain, entry, clock_.get_time() - queue_duration));
   }
 
   // Returns once every read has ended, or has polled at the new time.
@@ -177,6 +185,38 @@ TEST_F(RefetchTimeoutTest, BlockedReadsAndTheirRepeatsFailWithinOneTimeout) {
   ASSERT_EQ(active_read_count_, 0);
   for (Read& read : reads) EXPECT_THAT(read.get(), FailsWith(ErrorCode::io_error, "app"));
   for (Read& read : reads) read = start_read(chain, layer_.entries.front());
+  for (Read& read : reads) EXPECT_THAT(read.get(), FailsWith(ErrorCode::io_error));
+}
+
+// The kernel repeats a failed read at once, while other reads of the page are still expiring.
+TEST_F(RefetchTimeoutTest, ReadsOfAStalledResponseAndTheirImmediateRepeatsFailWithinOneTimeout) {
+  options_.retry_timeout = 3s;
+  const Chain chain = mount_evicted_layer(layer_);
+  const TestLayer healthy_layer = make_layer("healthy", 1);
+  const Chain healthy_chain =
+      mount_image(0, registry_.push_image("healthy", {healthy_layer})).value();
+  evict_all_pages();
+  registry_.set_layer_hook([](const MockRequest& request, MockResponse& response) {
+    if (!request.target.starts_with("/v2/app/")) return;
+    response.sent_byte_count = 1;
+    response.stalls = true;
+  });
+  const std::uint64_t received_bytes = client_.get_counters().blob_bytes;
+  std::vector<Read> reads(100);
+  for (Read& read : reads) {
+    read = start_call([&, arrival_time = clock_.get_time()] {
+      const TarEntry& entry = layer_.entries.front();
+      EXPECT_THAT(read_file(chain, entry, arrival_time), FailsWith(ErrorCode::io_error, "app"));
+      return read_file(chain, entry, clock_.get_time());
+    });
+  }
+  wait_for([&] { return client_.get_counters().blob_bytes != received_bytes; });
+  for (const TarEntry& entry : healthy_layer.entries)
+    EXPECT_THAT(start_read(healthy_chain, entry).get(), IsOk());
+  advance_time(options_.retry_timeout - 50ms);
+  EXPECT_EQ(active_read_count_, reads.size());
+  advance_time(100ms);
+  ASSERT_EQ(active_read_count_, 0);
   for (Read& read : reads) EXPECT_THAT(read.get(), FailsWith(ErrorCode::io_error));
 }
 
