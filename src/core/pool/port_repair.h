@@ -1,5 +1,4 @@
-// Finds and repairs the port words that a stray store of version 0.2.0 or older has overwritten,
-// or whose memory was lost.
+// Finds and repairs the port words whose memory was lost or damaged.
 #pragma once
 
 #include <string>

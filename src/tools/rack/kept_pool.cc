@@ -14,6 +14,7 @@
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 #include "tools/rack/memory_pool.h"
+#include "tools/rack/moved_pool_migration.h"
 #include "tools/rack/rack_files.h"
 
 namespace rackpool::rack {
@@ -38,36 +39,6 @@ FileDescriptor lock_snapshot_directory(const RackLayout& rack) {
 bool create_retention_marker(const RackLayout& rack) {
   return ::mknod((get_snapshot_directory(rack) / kRetentionMarkerName).c_str(), S_IFREG | 0600,
                  0) == 0;
-}
-
-// Release 0.2.0 moved a stopped pool to this file, and made the link `pool` name it.
-constexpr const char* kMovedPoolPath = "nodes/pool.kept";
-
-// Makes that file the snapshot. During a move, the link nodes/pool.moving named the file in
-// /dev/shm.
-Status migrate_moved_pool(const RackLayout& rack) {
-  const fs::path link = rack.directory / "pool";
-  const fs::path moved_file = rack.directory / kMovedPoolPath;
-  const fs::path move_record = rack.get_nodes_directory() / "pool.moving";
-  std::error_code error;
-  const fs::path target = fs::read_symlink(link, error);
-  if (const fs::path memory_file = fs::read_symlink(move_record, error);
-      is_shared_memory_pool(memory_file) && !target.empty() && memory_file != target) {
-    ::unlink(memory_file.c_str());
-  }
-  ::unlink(move_record.c_str());
-  const bool is_moved = target == kMovedPoolPath;
-  if (is_moved && fs::exists(moved_file)) {
-    RACKPOOL_TRY(daemon::create_private_directory(get_snapshot_directory(rack)));
-    if (::rename(moved_file.c_str(), (get_snapshot_directory(rack) / kSnapshotName).c_str()) != 0)
-      return make_system_error(concatenate("cannot rename ", moved_file));
-    RACKPOOL_TRY(sync_file(get_snapshot_directory(rack)));
-    RACKPOOL_TRY(sync_file(rack.get_nodes_directory()));
-  }
-  if (is_moved) ::unlink(link.c_str());
-  ::unlink(moved_file.c_str());
-  ::unlink((moved_file.native() + ".progress").c_str());
-  return {};
 }
 
 }  // namespace
@@ -139,13 +110,8 @@ void end_snapshot_retention(const RackLayout& rack) {
 Status load_kept_pool(const RackLayout& rack) {
   const fs::path link = rack.directory / "pool";
   std::error_code error;
-  if (fs::read_symlink(link, error) == kMovedPoolPath && fs::exists(link)) {
-    // An application may have joined it there.
-    RACKPOOL_TRY(migrate_pool(link));
-    RACKPOOL_TRY(end_interrupted_session(link));
-    RACKPOOL_TRY(check_pool_is_unused(link));
-  }
-  RACKPOOL_TRY(migrate_moved_pool(rack));
+  RACKPOOL_TRY(close_moved_pool(rack));
+  RACKPOOL_TRY(migrate_moved_pool(rack, get_snapshot_directory(rack)));
   if (fs::status(link, error).type() != fs::file_type::not_found) return {};
   const FileDescriptor lock = lock_snapshot_directory(rack);
   const fs::path snapshot_path = get_snapshot_directory(rack) / kSnapshotName;
@@ -154,7 +120,7 @@ Status load_kept_pool(const RackLayout& rack) {
 }
 
 Status remove_kept_pool(const RackLayout& rack) {
-  RACKPOOL_TRY(migrate_moved_pool(rack));
+  RACKPOOL_TRY(migrate_moved_pool(rack, get_snapshot_directory(rack)));
   const fs::path directory = get_snapshot_directory(rack);
   ::unlink((directory / kPartialSnapshotName).c_str());
   const FileDescriptor lock = lock_snapshot_directory(rack);

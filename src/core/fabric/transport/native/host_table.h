@@ -40,7 +40,7 @@ struct alignas(kLineBytes) HostRecord {
   std::uint64_t is_name_provisional;
   // The host's last heartbeat, written by whoever saw it fall silent while the rack kept running.
   std::uint64_t failed_heartbeat;
-  // Host::get_hardware_id, written by the host's services. Release 0.2.0 leaves it unchanged.
+  // Host::get_hardware_id, written by the host's services.
   std::uint64_t hardware_id;
 
   [[nodiscard]] bool is_off() const { return off_mark == ~id.boot; }
