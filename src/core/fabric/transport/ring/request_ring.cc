@@ -25,6 +25,9 @@ constexpr Duration kLateResponseInterval = 10ms;
 constexpr Duration kMinSleepDuration = 1ms;
 // Thousands of polling threads must leave the processors to an executor that is starting.
 constexpr Duration kMaxSleepDuration = 50ms;
+// A longer payload uses non-temporal stores. An ordinary store first takes its line from the
+// executor's cache, which limits a node to 1.6 GB/s, and to 1 GB/s with several threads.
+constexpr std::size_t kMaxCachedPayloadBytes = 4096;
 
 }  // namespace
 
@@ -105,7 +108,12 @@ std::optional<WordOperation> RequestRing::write_payload(const LineWrite& write) 
       std::min({write.bytes.size(), free_bytes, kPayloadRingBytes - position, kMaxWriteBytes}));
   if (lines.empty()) return std::nullopt;
   const std::uint64_t hash = hash_bytes(lines);
-  options_.model.store_lines(payload_ring_ + position, lines);
+  if (options_.model.is_coherent() && lines.size() > kMaxCachedPayloadBytes) {
+    native::stream_lines(payload_ring_ + position, lines);
+    native::fence_stores();
+  } else {
+    options_.model.store_lines(payload_ring_ + position, lines);
+  }
   submitted_bytes_ += lines.size();
   const PayloadRange range{static_cast<std::uint32_t>(position),
                            static_cast<std::uint32_t>(lines.size())};
