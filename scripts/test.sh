@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds, and runs the tests.
 #
-# Usage: scripts/test.sh [STAGE...] [--match REGEX] [--cores COUNT]
+# Usage: scripts/test.sh [STAGE...] [--match REGEX] [--cores COUNT] [--allowed-skips FILE]
 #   unit     GoogleTest programs, the simulator with its mutants, and the Spin models
 #   system   whole programs: racks, containers, containerd, packages and torture
 #   address  the unit stage under the address and undefined-behaviour sanitizers

@@ -2,11 +2,14 @@
 
 import argparse
 import collections
+import dataclasses
 import os
+import re
 import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from costs import read_costs
 from execution import Result
@@ -26,7 +29,20 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--match", default="", metavar="REGEX",
                         help="run only the tests whose names match")
     parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--allowed-skips", type=Path, metavar="FILE",
+                        help="fail each skipped test whose name matches no expression in this file")
     return parser.parse_args()
+
+
+def reject_unlisted_skip(result: Result, allowed_skips: Path | None) -> Result:
+    if result.outcome != "skipped" or allowed_skips is None:
+        return result
+    lines = (line.strip() for line in allowed_skips.read_text(encoding="utf-8-sig").splitlines())
+    if any(re.search(line, result.job.name) for line in lines if line and line[0] != "#"):
+        return result
+    return dataclasses.replace(
+        result, outcome="failed",
+        output=f"{result.output}\nThe test was skipped, but {allowed_skips} does not list it.")
 
 
 def describe_result(result: Result) -> str:
@@ -72,6 +88,7 @@ def main() -> int:
     with TIME_LOG.open("w", buffering=1) as log:
         print(TIME_LOG_HEADER, file=log)
         for result in run_jobs(jobs, read_costs(), arguments.cores):
+            result = reject_unlisted_skip(result, arguments.allowed_skips)
             results.append(result)
             figures = (result.start_time - start_time, result.duration_s, result.processor_time_s,
                        result.memory_gib, result.steal_fraction)

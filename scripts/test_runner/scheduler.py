@@ -2,13 +2,14 @@
 
 A job in real time reserves its mean load, and more if it has a deadline. Jobs in virtual time run
 at idle priority on the cores that the others leave unused on average, so they delay no deadline.
+The longest of them would end last that way, so they reserve their cores too.
 """
 
 import collections
 import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from costs import Cost
 from execution import Result, run_job
@@ -19,6 +20,8 @@ MIN_CORE_COUNT = 0.5
 DEADLINE_FACTOR = 2
 # Jobs in real time leave this many cores unreserved, unless one needs them itself.
 SPARE_CORE_COUNT = 1
+# At idle priority a job gets about half a core, and the whole schedule lasts about 500 s.
+MAX_IDLE_PROCESSOR_TIME_S = 150
 # The other half is for the pools in /dev/shm and for the many small processes.
 MEMORY_GIB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / (1 << 30) / 2
 
@@ -32,6 +35,8 @@ class Demand:
 
 
 def compute_demand(job: Job, cost: Cost) -> Demand:
+    if job.uses_virtual_time and cost.duration_s * cost.mean_core_count > MAX_IDLE_PROCESSOR_TIME_S:
+        job = replace(job, uses_virtual_time=False, declared_core_count=1)
     if job.uses_virtual_time:
         reserved_count, mean_count = 0.0, max(cost.mean_core_count, job.declared_core_count, 1)
     else:
@@ -47,9 +52,10 @@ def run_jobs(jobs: list[Job], costs: dict[str, Cost], core_count: int,
     """Yields the result of each job when it ends."""
     real_time, virtual_time, exclusive = (collections.deque[Demand]() for _ in range(3))
     for job in sorted(jobs, key=lambda job: -costs.get(job.name, Cost()).duration_s):
+        demand = compute_demand(job, costs.get(job.name, Cost()))
         queue = (exclusive if job.is_exclusive
-                 else virtual_time if job.uses_virtual_time else real_time)
-        queue.append(compute_demand(job, costs.get(job.name, Cost())))
+                 else virtual_time if demand.job.uses_virtual_time else real_time)
+        queue.append(demand)
     running: dict[Future[Result], Demand] = {}
 
     def can_start(demand: Demand) -> bool:

@@ -18,13 +18,16 @@ target_link_libraries(rackpool-simulator PRIVATE rackpool_simulator CLI11::CLI11
 
 add_subdirectory(tests)
 
-function(add_parallel_simulator_test name job_count)
-  add_test(NAME simulator.${name} COMMAND rackpool-simulator --jobs ${job_count} ${ARGN})
+function(add_simulator_test name)
+  add_test(NAME simulator.${name} COMMAND rackpool-simulator --jobs 1 ${ARGN})
   set_tests_properties(simulator.${name} PROPERTIES LABELS simulator TIMEOUT 1800)
 endfunction()
 
-function(add_simulator_test name)
-  add_parallel_simulator_test(${name} 1 ${ARGN})
+function(add_divided_simulator_test name part_count)
+  math(EXPR last_index "${part_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_simulator_test(${name}.${index} --part-count ${part_count} --part-index ${index} ${ARGN})
+  endforeach()
 endfunction()
 
 # Sanitizers make a seed several times slower.
@@ -42,10 +45,10 @@ if(RACKPOOL_SANITIZER)
   set(device_options --seed-count 30)
 endif()
 add_simulator_test(seeds.devices --features devices ${device_options})
-add_parallel_simulator_test(regression_seeds 6
-                            --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
+add_divided_simulator_test(regression_seeds 6
+                           --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
 add_simulator_test(large_rack --node-count 160 --seed-count 3)
-add_parallel_simulator_test(large_remote_rack 3 --node-count 160 --seed-count 3 --features remote)
+add_divided_simulator_test(large_remote_rack 3 --node-count 160 --seed-count 3 --features remote)
 
 foreach(scenario insert replace erase transaction lock page_load eviction cleaning recovery)
   add_simulator_test(crash_points.${scenario} --crash-points ${scenario}

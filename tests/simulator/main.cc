@@ -16,6 +16,8 @@ struct Arguments {
   std::uint64_t first_seed = 0;
   std::uint64_t seed_count = 1000;
   std::string seed_file;
+  std::uint32_t part_index = 0;
+  std::uint32_t part_count = 1;
   std::vector<std::string> features;
   std::uint32_t node_count = 0;
   std::string mutant;
@@ -114,7 +116,10 @@ int run_seeds(const Arguments& arguments) {
   if (arguments.traced_case)
     return print_trace_result(
         run_seed(arguments, {*arguments.traced_case, arguments.node_count}, &std::cout));
-  const std::vector<SeedCase> seeds = list_seeds(arguments);
+  const std::vector<SeedCase> all_seeds = list_seeds(arguments);
+  std::vector<SeedCase> seeds;
+  for (auto index = arguments.part_index; index < all_seeds.size(); index += arguments.part_count)
+    seeds.push_back(all_seeds[index]);
   const CampaignResult result = run_and_print(
       arguments, seeds.size(),
       [&](std::uint64_t index) { return run_seed(arguments, seeds[index], nullptr).violation; },
@@ -175,6 +180,9 @@ int run_program(int argument_count, char** argument_values) {
   app.add_option("--seed-count", arguments.seed_count, "How many seeds to run");
   app.add_option("--seed-file", arguments.seed_file, "Run the seeds in this file instead")
       ->check(CLI::ExistingFile);
+  app.add_option("--part-count", arguments.part_count, "Divide the seeds into this many parts")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--part-index", arguments.part_index, "The part to run, from 0");
   app.add_option("--features", arguments.features,
                  "Skip seeds without these frequent faults or operations");
   app.add_option("--node-count", arguments.node_count, "Nodes in each rack; 0 lets the seed choose")

@@ -14,7 +14,8 @@ sys.path.append(str(SOURCE_DIRECTORY / "scripts/test_runner"))
 from costs import Cost, read_costs  # noqa: E402
 from execution import run_job  # noqa: E402
 from jobs import Job  # noqa: E402
-from scheduler import run_jobs  # noqa: E402
+from main import reject_unlisted_skip  # noqa: E402
+from scheduler import compute_demand, run_jobs  # noqa: E402
 
 
 def record_schedule(jobs, costs, core_count):
@@ -61,6 +62,22 @@ def test_outcome_of_a_job(script, timeout_s, outcome):
     result = run_job(Job("unit", "job", ("sh", "-c", script), timeout_s=timeout_s,
                          skip_pattern="SKIPPED"))
     assert (result.outcome, result.has_failed) == (outcome, outcome in ("failed", "timeout"))
+
+
+def test_only_the_longest_jobs_in_virtual_time_reserve_a_core():
+    job = Job("unit", "job", (), uses_virtual_time=True)
+    short, long = (compute_demand(job, Cost(duration_s, 0.5)) for duration_s in (100, 400))
+    assert (short.reserved_core_count, short.job.uses_virtual_time) == (0, True)
+    assert (long.reserved_core_count, long.job.uses_virtual_time) == (1, False)
+
+
+@pytest.mark.parametrize("text, outcome", [("\ufeff^unit job$\r\n", "skipped"),
+                                           ("# job\n\nother\n", "failed")])
+def test_skip_fails_unless_it_is_listed(tmp_path, text, outcome):
+    (tmp_path / "skips").write_text(text)
+    result = run_job(Job("unit", "job", ("echo", "SKIPPED"), skip_pattern="SKIPPED"))
+    assert reject_unlisted_skip(result, tmp_path / "skips").outcome == outcome
+    assert reject_unlisted_skip(result, None).outcome == "skipped"
 
 
 def test_cost_table_is_valid():
