@@ -59,6 +59,31 @@ TEST_F(ChainTest, ReadsAnyRangeAndZerosBeyondTheImage) {
   EXPECT_TRUE(bytes == std::vector<std::byte>(10'000));
 }
 
+TEST_F(ChainTest, AbsentPageFailsOnlyItsOwnReadOfABatch) {
+  start_rack(1);
+  const Chain evicted_chain = mount_image(0, reference_).value();
+  evict_all_pages();
+  const TestLayer layer = make_layer("other", 9);
+  const TarEntry& file = layer.entries[12];
+  const Chain chain = mount_image(0, registry_.push_image("other", {layer})).value();
+  // More than one large batch of lookups.
+  std::vector<std::array<char, 100>> outputs(300);
+  std::vector<Chain::CachedRead> reads;
+  for (std::size_t index = 0; index < outputs.size(); ++index) {
+    const MutableBytes output = std::as_writable_bytes(std::span(outputs[index]));
+    const Chain& read_chain = index % 7 == 0 ? evicted_chain : chain;
+    const std::string& path = index % 7 == 0 ? file_.path : file.path;
+    reads.push_back({&read_chain, find_range(read_chain, path, output, index * 3000)});
+  }
+  Chain::read_cached_batch(reads);
+  for (std::size_t index = 0; index < reads.size(); ++index) {
+    ASSERT_EQ(reads[index].is_complete, index % 7 != 0) << index;
+    if (index % 7 == 0) continue;
+    EXPECT_EQ(std::string_view(outputs[index].data(), 100),
+              file.contents.substr(index * 3000, 100));
+  }
+}
+
 TEST_F(ChainTest, EvictedPageIsRefetchedByRangeOnceInTheRack) {
   start_rack(2);
   const std::array chains{mount_image(0, reference_).value(), mount_image(1, reference_).value()};

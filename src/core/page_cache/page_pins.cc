@@ -176,7 +176,7 @@ Status release_pins(Session& session, std::optional<std::uint64_t> host_token,
   std::vector<SegmentId> segments = pins.list_pins(member.get_id());
   std::erase_if(segments, [&](SegmentId segment) { return retained.contains(segment); });
   // Loads through a mapping report no use, so the eviction policy would take these pages first.
-  for (const SegmentId segment : segments) member.page_usage.report_hit(segment);
+  for (const SegmentId segment : segments) member.page_usage.report_hits({&segment, 1});
   pins.remove_pins(segments);
   member.cleaning.enqueue_segments(segments);
   if (retained.empty()) pins.store_host_token(0);

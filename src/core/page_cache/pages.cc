@@ -1,10 +1,12 @@
 // The single-page operations.
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <set>
 
 #include "core/base/errors.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
+#include "core/page_cache/page_batch.h"
 #include "core/page_cache/page_pins.h"
 #include "core/page_cache/source_pages.h"
 #include "rackpool/page_cache.h"
@@ -21,20 +23,21 @@ Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess acc
     for (Lookup& lookup : lookups) lookup.result = error;
     return error;
   }
+  return look_up_large_batch(session, lookups, access);
+}
+
+Status look_up_large_batch(Session& session, std::span<Lookup> lookups, PageAccess access) {
   detail::SessionState& state = Access::get_state(session);
   if (state.is_inherited()) return detail::fail_inherited_requests(lookups);
   Member& member = state.get_member();
   const LoadMonitor::Transfer transfer(member.load_monitor);
-  std::array<FoundObject, kMaxPageBatchSize> found;
-  RACKPOOL_TRY(state.look_up(ObjectKind::page, lookups, found));
-  std::size_t hit_count = 0;
+  boost::container::static_vector<FoundObject, kMaxLargeBatchSize> found(lookups.size());
+  RACKPOOL_TRY(state.look_up(ObjectKind::page, lookups, {found.data(), found.size()}));
+  boost::container::static_vector<SegmentId, kMaxLargeBatchSize> hit_segments;
   for (std::size_t index = 0; index < lookups.size(); ++index) {
     Lookup& lookup = lookups[index];
     if (lookup.result) {
-      ++hit_count;
-      if (access == PageAccess::read) {
-        member.page_usage.report_hit(member.layout.get_segment_id(found[index].slot.get_offset()));
-      }
+      hit_segments.push_back(member.layout.get_segment_id(found[index].slot.get_offset()));
     } else if (has_error(lookup.result, ErrorCode::corrupt)) {
       RACKPOOL_EVENT(damaged_page_erased);
       static_cast<void>(state.get_writer().erase_page(lookup.key));
@@ -44,6 +47,8 @@ Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess acc
     }
   }
   if (access == PageAccess::read) {
+    const std::size_t hit_count = hit_segments.size();
+    member.page_usage.report_hits({hit_segments.data(), hit_count});
     member.counters->page_hit_count.fetch_add(hit_count, std::memory_order_relaxed);
     if (hit_count != lookups.size()) member.counters->page_miss_count += lookups.size() - hit_count;
   }

@@ -97,17 +97,36 @@ bool PageUsage::is_reload(std::uint64_t previous_entry, std::uint64_t entry) con
          difference >> 32 < page_segment_count_.load(std::memory_order_relaxed);
 }
 
-void PageUsage::report_hit(SegmentId segment) {
+void PageUsage::report_hits(std::span<const SegmentId> segments) {
   const std::uint64_t epoch = get_epoch();
-  const std::uint64_t report = (epoch / correlation_epochs_ + 1) << 24 | to_integer(segment);
-  std::atomic<std::uint64_t>& last_report = reports_[to_integer(segment) % reports_.size()];
-  if (last_report.load(std::memory_order_relaxed) == report) return;
-  last_report.store(report, std::memory_order_relaxed);
-  update_word(layout_.get_usage_offset(segment), [&](std::uint64_t word) {
+  ArenaVector<WordOperation> changes;
+  ArenaVector<PoolOffset> lines;
+  for (const SegmentId segment : segments) {
+    const std::uint64_t report = (epoch / correlation_epochs_ + 1) << 24 | to_integer(segment);
+    std::atomic<std::uint64_t>& last_report = reports_[to_integer(segment) % reports_.size()];
+    if (last_report.load(std::memory_order_relaxed) == report) continue;
+    last_report.store(report, std::memory_order_relaxed);
+    changes.push_back({.offset = layout_.get_usage_offset(segment)});
+    lines.push_back(PoolOffset{to_integer(changes.back().offset) / kLineBytes * kLineBytes});
+  }
+  if (changes.empty() || port_.get_shard_loss() != nullptr) return;
+  const auto record_hit = [&](std::uint64_t word) {
     const std::uint64_t interval =
         (word & kReusedBit) != 0 ? refresh_interval_epochs_ : correlation_epochs_;
     return epoch < get_use_epoch(word) + interval ? word : (word & kMarkedBit) | kReusedBit | epoch;
-  });
+  };
+  ArenaVector<std::uint64_t> words(lines.size() * kWordsPerLine);
+  port_.load_word_lines(lines, words);
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const PoolOffset offset = changes[index].offset;
+    const std::uint64_t word = words[index * kWordsPerLine + (offset - lines[index]) / kWordBytes];
+    changes[index] = {WordOperation::Kind::compare_exchange, offset, record_hit(word), word};
+  }
+  std::erase_if(changes, [](const auto& change) { return change.operand == change.expected; });
+  if (!changes.empty()) port_.execute_unordered(changes);
+  for (const WordOperation& change : changes) {
+    if (change.result != change.expected) update_word(change.offset, change.result, record_hit);
+  }
 }
 
 void PageUsage::record_first_pass(std::uint64_t position_hash) {

@@ -30,8 +30,9 @@ class PageUsage {
   void initialize_segment(SegmentId segment, std::uint64_t page_segment_count);
   // A page with this key hash is about to be published in `block`.
   void report_insert(PoolRange block, std::uint64_t key_hash);
-  // Loads the usage word at most once per correlation period, and changes it less often.
-  void report_hit(SegmentId segment);
+  // Loads each usage word at most once per correlation period, and changes it less often. Without
+  // contention, that takes at most two round trips.
+  void report_hits(std::span<const SegmentId> segments);
   // A lossy set of the positions at which a reader may continue its first pass over loaded bytes.
   void record_first_pass(std::uint64_t position_hash);
   // Removes the position, and returns whether it was in the set.

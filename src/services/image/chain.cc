@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/page_cache/page_batch.h"
 #include "services/image/chain_state.h"
 #include "services/image/store.h"
 
@@ -132,25 +133,42 @@ Status Chain::read(const ImageRange& range, TimePoint arrival_time,
 }
 
 bool Chain::read_cached(const ImageRange& range) const {
-  auto plan = plan_read(get_tree(), range);
-  const auto is_withheld = [&](const PageSlice& slice) {
-    return is_page_unverified(*state_, slice) && !state_->get_fill()->may_read_page(slice);
-  };
-  if (plan && state_->get_fill() != nullptr && std::ranges::any_of(plan->slices, is_withheld))
-    return false;
+  CachedRead read{this, range};
+  read_cached_batch({&read, 1});
+  return read.is_complete;
+}
+
+void Chain::read_cached_batch(std::span<CachedRead> reads) {
+  ReadPlan plan;
+  // For each slice.
+  std::vector<CachedRead*> slice_reads;
+  for (CachedRead& read : reads) {
+    const detail::ChainState& chain = *read.chain->state_;
+    const auto is_withheld = [&](const PageSlice& slice) {
+      return chain.get_fill() != nullptr && is_page_unverified(chain, slice) &&
+             !chain.get_fill()->may_read_page(slice);
+    };
+    read.is_complete =
+        chain.get_tree().plan_read(read.range, plan.slices) &&
+        std::ranges::none_of(std::span(plan.slices).subspan(slice_reads.size()), is_withheld);
+    if (!read.is_complete) plan.slices.resize(slice_reads.size());
+    slice_reads.resize(plan.slices.size(), &read);
+  }
+  // Metadata is served while the node is fenced too.
+  if (plan.slices.empty()) return;
+  plan.add_lookups();
   const auto look_up_batches = [&](Session& session) -> Status {
-    for (std::span remaining(plan->lookups); !remaining.empty();) {
-      const auto batch = remaining.first(std::min(remaining.size(), page_cache::kMaxPageBatchSize));
-      RACKPOOL_TRY(page_cache::look_up_pages(session, batch, page_cache::PageAccess::read));
-      remaining = remaining.subspan(batch.size());
+    for (std::span rest(plan.lookups); !rest.empty();) {
+      const auto batch = rest.first(std::min(rest.size(), page_cache::kMaxLargeBatchSize));
+      RACKPOOL_TRY(page_cache::look_up_large_batch(session, batch, page_cache::PageAccess::read));
+      rest = rest.subspan(batch.size());
     }
     return {};
   };
-  // Metadata is served while the node is fenced too.
-  return plan &&
-         (plan->lookups.empty() ||
-          state_->get_context().pool.run_once(std::cref(look_up_batches))) &&
-         std::ranges::all_of(plan->lookups, is_page_hit);
+  const Status status =
+      reads.front().chain->state_->get_context().pool.run_once(std::cref(look_up_batches));
+  for (std::size_t index = 0; index < slice_reads.size(); ++index)
+    slice_reads[index]->is_complete &= status && is_page_hit(plan.lookups[index]);
 }
 
 StoredTrace Chain::load_trace() const {

@@ -55,6 +55,14 @@ class Chain {
   // As `read`, but returns false instead of waiting for the registry or for a rejoin, and for any
   // error.
   [[nodiscard]] bool read_cached(const ImageRange& range) const;
+  // The same for several ranges in the same round trips. Their chains are of one Store, and their
+  // outputs total about 1 MiB at most.
+  struct CachedRead {
+    const Chain* chain = nullptr;
+    ImageRange range;
+    bool is_complete = false;
+  };
+  static void read_cached_batch(std::span<CachedRead> reads);
 
   // A trace is an evictable page of the tenant's own, of up to kMaxValueBytes. Loading never waits
   // for a rejoin.

@@ -99,8 +99,9 @@ Status FuseMount::create_mount() {
 }
 
 Status FuseMount::start_channel(MountDescriptors descriptors) {
-  RACKPOOL_ASSIGN(channel, FuseChannel::create(std::move(descriptors), get_fuse_operations(),
-                                               &file_system_, options_.has_network_latency));
+  RACKPOOL_ASSIGN(
+      channel, FuseChannel::create(std::move(descriptors), get_fuse_operations(), answer_read_batch,
+                                   &file_system_, options_.has_network_latency));
   file_system_.channel = channel.get();
   RACKPOOL_TRY(catch_exceptions([&] { return channel->start(); }));
   channel_ = std::move(channel);

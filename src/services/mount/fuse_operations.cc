@@ -1,6 +1,7 @@
 #include "services/mount/fuse_operations.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
@@ -99,6 +100,13 @@ void handle_readdir(fuse_req_t request, fuse_ino_t /*inode_number*/, std::size_t
   ::fuse_reply_buf(request, nullptr, 0);
 }
 
+// The bytes are valid until the thread's next call.
+MutableBytes get_reply_buffer() {
+  struct alignas(kBlockBytes) Buffer : std::array<std::byte, kMaxReadBytes> {};
+  thread_local const auto buffer = std::make_unique_for_overwrite<Buffer>();
+  return *buffer;
+}
+
 // A READ request.
 struct LayerRead {
   // Invalid after the reply.
@@ -111,6 +119,14 @@ struct LayerRead {
   bool is_two_device_image = false;
   std::uint64_t relocation_offset = 0;
   TimePoint arrival_time = std::chrono::steady_clock::now();
+  // Null while the request is in its worker's own buffer.
+  FuseChannel::HeldRequest held_request;
+
+  // Only its handler may call it first.
+  const FuseChannel::HeldRequest& hold_request() {
+    if (!held_request) held_request = get_file_system(request).channel->hold_request();
+    return held_request;
+  }
 
   // Converts `offset` from that of the file `inode_number`. Requires `layer`.
   void remove_relocation(fuse_ino_t inode_number) {
@@ -118,24 +134,14 @@ struct LayerRead {
     if (offset >= relocation_offset) offset -= relocation_offset;
   }
 
-  // The bytes are valid until the thread's next call.
-  [[nodiscard]] MutableBytes get_buffer() const {
-    struct alignas(kBlockBytes) Buffer : std::array<std::byte, kMaxReadBytes> {};
-    thread_local const auto buffer = std::make_unique_for_overwrite<Buffer>();
-    // The kernel would take a short reply for zeros.
-    RACKPOOL_ASSERT(size <= kMaxReadBytes);
-    return {buffer->data(), size};
-  }
-
-  // `data` is from the chain of `user`. Returns false, without a reply, if its table is damaged.
-  [[nodiscard]] bool reply_with_data(const LayerUser& user, MutableBytes data) const {
-    const std::size_t metadata_bytes = user.get_layer_tree().get_metadata_bytes();
+  // `data` is from `tree`. Returns false, without a reply, if its table is damaged.
+  [[nodiscard]] bool reply_with_data(const image::LayerTree& tree, MutableBytes data) const {
+    const std::size_t metadata_bytes = tree.get_metadata_bytes();
     if (is_two_device_image && offset == 0)
       add_device_table(data, metadata_bytes, relocation_offset);
     if (offset >= metadata_bytes) {
       get_file_system(request).read_bytes.fetch_add(size, std::memory_order_relaxed);
-    } else if (relocation_offset != 0 &&
-               !layer->relocator->relocate_entries(user.get_layer_tree(), offset, data)) {
+    } else if (relocation_offset != 0 && !layer->relocator->relocate_entries(tree, offset, data)) {
       return false;
     }
     get_file_system(request).read_durations.record_duration(std::chrono::steady_clock::now() -
@@ -151,15 +157,13 @@ void read_blocking(FileSystem& file_system, const LayerRead& read, const LayerUs
   const auto is_served = [&] {
     return file_system.layers.find_layer(read.layer->number) != nullptr;
   };
-  const MutableBytes buffer = read.get_buffer();
-  const auto read_image = [&] {
-    return user.tree->chain.read({user.layer_index, read.offset, buffer}, read.arrival_time,
-                                 is_served);
-  };
+  const MutableBytes buffer = get_reply_buffer().first(read.size);
   // The second read repairs a table in which the first reply has found damage.
-  if (read_image() && (read.reply_with_data(user, buffer) ||
-                       (read_image() && read.reply_with_data(user, buffer)))) {
-    return;
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    if (!user.tree->chain.read({user.layer_index, read.offset, buffer}, read.arrival_time,
+                               is_served))
+      break;
+    if (read.reply_with_data(user.get_layer_tree(), buffer)) return;
   }
   ++file_system.failed_read_count;
   ::fuse_reply_err(read.request, EIO);
@@ -173,10 +177,15 @@ const LayerUser& select_user(FileSystem& file_system, const LayerRead& read) {
   return user != nullptr ? *user : read.layer->users.back();
 }
 
-void defer_read(FileSystem& file_system, const LayerRead& read) {
+void handle_absent_pages(FileSystem& file_system, LayerRead& read) {
+  // A prediction fetches nothing. The kernel repeats the request if a program needs the page.
+  if (file_system.prefetcher.is_read_ahead(read.thread_id)) {
+    ::fuse_reply_err(read.request, EIO);
+    return;
+  }
   ++file_system.deferred_read_count;
   const LayerUser* const user = &select_user(file_system, read);
-  file_system.channel->defer_request({user->tree->tenant, read.layer->number},
+  file_system.channel->defer_request(read.hold_request(), {user->tree->tenant, read.layer->number},
                                      [=, &file_system](bool is_dropped) {
                                        if (!is_dropped)
                                          return read_blocking(file_system, read, *user);
@@ -188,7 +197,7 @@ void defer_read(FileSystem& file_system, const LayerRead& read) {
 void defer_until_restored(FileSystem& file_system, LayerRead read, fuse_ino_t inode_number) {
   const std::uint64_t number = get_layer_number(inode_number);
   const std::thread::id handler_thread = std::this_thread::get_id();
-  file_system.channel->defer_request({"", number}, [=, &file_system](bool is_dropped) mutable {
+  auto reply = [=, &file_system](bool is_dropped) mutable {
     // At the thread limit this runs in the handler, for which the restore itself may be waiting.
     if (!is_dropped && std::this_thread::get_id() != handler_thread)
       read.layer = file_system.layers.wait_for_layer(number);
@@ -199,7 +208,8 @@ void defer_until_restored(FileSystem& file_system, LayerRead read, fuse_ino_t in
     read.remove_relocation(inode_number);
     read.arrival_time = std::chrono::steady_clock::now();
     read_blocking(file_system, read, select_user(file_system, read));
-  });
+  };
+  file_system.channel->defer_request(read.hold_request(), {"", number}, std::move(reply));
 }
 
 // Reads ahead of a program's miss, and records both for the trace of its container.
@@ -222,8 +232,46 @@ void observe_miss(FileSystem& file_system, const LayerRead& read) {
   file_system.tracer.record_misses(root, ranges);
 }
 
+// Answers `reads`, of at most kMaxReadBytes together, in the round trips of one.
+void answer_reads(std::span<LayerRead> reads) {
+  FileSystem& file_system = get_file_system(reads.front().request);
+  boost::container::small_vector<image::Chain::CachedRead, 1> cached_reads;
+  MutableBytes space = get_reply_buffer();
+  for (const LayerRead& read : reads) {
+    const LayerUser& user = read.layer->get_any_user();
+    cached_reads.push_back(
+        {&user.tree->chain, {user.layer_index, read.offset, space.first(read.size)}});
+    space = space.subspan(read.size);
+  }
+  if (kMaxReadBytes - space.size() >= kLongReadBytes) file_system.channel->request_worker();
+  image::Chain::read_cached_batch({cached_reads.data(), cached_reads.size()});
+  for (std::size_t index = 0; index < reads.size(); ++index) {
+    const LayerRead& read = reads[index];
+    image::Chain::CachedRead& cached = cached_reads[index];
+    cached.is_complete =
+        cached.is_complete &&
+        read.reply_with_data(cached.chain->get_tree().layers[cached.range.layer_index],
+                             cached.range.output);
+  }
+  // A read that cannot be deferred uses the reply buffer, so the misses follow all other replies.
+  for (std::size_t index = 0; index < reads.size(); ++index) {
+    LayerRead& read = reads[index];
+    if (!cached_reads[index].is_complete) handle_absent_pages(file_system, read);
+    observe_miss(file_system, read);
+  }
+}
+
+// The reads that this worker holds while it takes the further requests that are waiting.
+struct ReadBatch {
+  std::vector<LayerRead> reads;
+  std::size_t total_bytes = 0;
+};
+thread_local ReadBatch read_batch;
+
 void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, off_t offset,
                  fuse_file_info* /*file*/) {
+  // The kernel would take a short reply for zeros.
+  RACKPOOL_ASSERT(size <= kMaxReadBytes);
   const pid_t thread_id = ::fuse_req_ctx(request)->pid;
   FileSystem& file_system = get_file_system(request);
   LayerRead read{request,
@@ -238,22 +286,22 @@ void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, 
   if (!read.layer) read.layer = find_layer(request, inode_number, ESTALE);
   if (!read.layer) return;
   read.remove_relocation(inode_number);
-  if (size >= kLongReadBytes) file_system.channel->request_worker();
-  const LayerUser& any_user = read.layer->get_any_user();
-  const MutableBytes buffer = read.get_buffer();
-  if (!any_user.tree->chain.read_cached({any_user.layer_index, read.offset, buffer}) ||
-      !read.reply_with_data(any_user, buffer)) {
-    // A prediction fetches nothing. The kernel repeats the request if a program needs the page.
-    if (file_system.prefetcher.is_read_ahead(thread_id)) {
-      ::fuse_reply_err(request, EIO);
-    } else {
-      defer_read(file_system, read);
-    }
-  }
-  observe_miss(file_system, read);
+  if (!file_system.channel->should_batch_reads() || !read.hold_request())
+    return answer_reads({&read, 1});
+  if (read_batch.total_bytes + size > kMaxReadBytes) answer_read_batch();
+  read_batch.total_bytes += size;
+  read_batch.reads.push_back(std::move(read));
 }
 
 }  // namespace
+
+bool answer_read_batch() {
+  if (read_batch.reads.empty()) return false;
+  answer_reads(read_batch.reads);
+  read_batch.reads.clear();
+  read_batch.total_bytes = 0;
+  return true;
+}
 
 const fuse_lowlevel_ops& get_fuse_operations() {
   static constexpr fuse_lowlevel_ops kOperations{.init = handle_init,

@@ -25,5 +25,7 @@ struct FileSystem {
 };
 
 [[nodiscard]] const fuse_lowlevel_ops& get_fuse_operations();
+// The FuseChannel::BatchHandler of those operations.
+bool answer_read_batch();
 
 }  // namespace rackpool::mount

@@ -17,10 +17,10 @@ constexpr auto kSpinDuration = std::chrono::microseconds(100);
 // A worker wakes another after finding this many requests in a row already waiting. One miss sends
 // up to three, which one worker answers sooner than it wakes a second.
 constexpr std::size_t kMinBacklogCount = 3;
-// The workers of a mapped pool never wait for it, and this many keep up with a replay. More only
-// wake each other, and wait for the lock that a preempted one holds.
-constexpr std::size_t kMinCopyingWorkerCount = 4;
-constexpr std::size_t kCoresPerCopyingWorker = 8;
+// This many workers keep up with a replay. More only wake each other, wait for the lock that a
+// preempted one holds, and make the batches of a remote pool smaller.
+constexpr std::size_t kMinWorkerCount = 4;
+constexpr std::size_t kCoresPerWorker = 8;
 
 // The request that this thread's handler is answering.
 thread_local Bytes current_request;
@@ -29,14 +29,15 @@ thread_local Bytes current_request;
 
 Result<std::unique_ptr<FuseChannel>> FuseChannel::create(MountDescriptors descriptors,
                                                          const fuse_lowlevel_ops& operations,
-                                                         void* user_data,
+                                                         BatchHandler answer_batch, void* user_data,
                                                          bool has_network_latency) {
   std::unique_ptr<FuseChannel> channel(new FuseChannel);
+  channel->answer_batch_ = answer_batch;
+  channel->has_network_latency_ = has_network_latency;
   const std::size_t core_count = std::thread::hardware_concurrency();
-  const std::size_t copying_count =
-      std::max(std::min(core_count, kMinCopyingWorkerCount), core_count / kCoresPerCopyingWorker);
-  channel->worker_limit_ =
-      std::clamp<std::size_t>(has_network_latency ? core_count : copying_count, 2, kMaxWorkerCount);
+  channel->worker_limit_ = std::clamp<std::size_t>(
+      std::max(std::min(core_count, kMinWorkerCount), core_count / kCoresPerWorker), 2,
+      kMaxWorkerCount);
   RACKPOOL_ASSIGN(journal, RequestJournal::open(descriptors.journal));
   channel->journal_ = std::move(journal);
 
@@ -85,6 +86,7 @@ Status FuseChannel::start() {
     dispatch_request(buffer);
     buffer.clear();
   }
+  answer_batch_();
   is_started_ = true;
   request_worker();
   return {};
@@ -106,18 +108,24 @@ void FuseChannel::request_worker() {
   }
 }
 
-void FuseChannel::defer_request(const ReadExecutor::QueueKey& key,
+FuseChannel::HeldRequest FuseChannel::hold_request() {
+  const std::optional<RequestBuffer> buffer = journal_->store_deferred_request(current_request);
+  if (!buffer) return nullptr;
+  return {new RequestBuffer(*buffer), [this](const RequestBuffer* held) {
+            journal_->release_deferred_request(*held);
+            delete held;
+          }};
+}
+
+void FuseChannel::defer_request(HeldRequest request, const ReadExecutor::QueueKey& key,
                                 std::function<void(bool is_dropped)> reply) {
-  const auto buffer = journal_->store_deferred_request(current_request);
-  if (!buffer) {
+  if (!request) {
     request_worker();
     return reply(/*is_dropped=*/false);
   }
-  const auto& header = *reinterpret_cast<const fuse_in_header*>(current_request.data());
-  auto reply_and_release = [this, buffer = *buffer, reply = std::move(reply)](bool is_dropped) {
-    reply(is_dropped);
-    journal_->release_deferred_request(buffer);
-  };
+  const auto header = *reinterpret_cast<const fuse_in_header*>(request->get_request().data());
+  auto reply_and_release = [request = std::move(request),
+                            reply = std::move(reply)](bool is_dropped) { reply(is_dropped); };
   executor_.submit_read(
       key, {static_cast<pid_t>(header.pid), header.unique, std::move(reply_and_release)});
 }
@@ -136,7 +144,10 @@ void FuseChannel::run_worker(std::size_t worker_index) {
   buffer.prefault();
   for (std::size_t backlog_count = 0; !is_stopping_;) {
     if (buffer.receive_request(descriptors_.device)) {
-      if (++backlog_count >= kMinBacklogCount) request_worker();
+      // Another worker would only take requests from this one's batch.
+      if (++backlog_count >= kMinBacklogCount && !has_network_latency_) request_worker();
+    } else if (answer_batch_()) {
+      continue;
     } else {
       backlog_count = 0;
       if (!wait_for_request(buffer)) return;
@@ -144,6 +155,7 @@ void FuseChannel::run_worker(std::size_t worker_index) {
     dispatch_request(buffer);
     buffer.clear();
   }
+  answer_batch_();
 }
 
 bool FuseChannel::wait_for_request(RequestBuffer buffer) {

@@ -1,0 +1,15 @@
+// Page lookups in larger batches than the public interface allows.
+#pragma once
+
+#include "rackpool/page_cache.h"
+
+namespace rackpool::page_cache {
+
+inline constexpr std::size_t kMaxLargeBatchSize = 128;
+
+// As look_up_pages, for up to kMaxLargeBatchSize `lookups`. They share one read section, so the
+// caller bounds the bytes of their outputs.
+[[nodiscard]] Status look_up_large_batch(Session& session, std::span<Lookup> lookups,
+                                         PageAccess access);
+
+}  // namespace rackpool::page_cache
