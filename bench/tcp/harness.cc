@@ -71,7 +71,11 @@ void check_content(std::uint64_t offset, Bytes bytes) {
   if (difference != 0) throw std::runtime_error(concatenate("wrong bytes at offset ", offset));
 }
 
-void pin_thread(const cpu_set_t& cores) { sched_setaffinity(0, sizeof cores, &cores); }
+void pin_thread(std::span<const int> cores, pid_t thread_id) {
+  cpu_set_t set{};
+  for (const int core : cores) CPU_SET(core, &set);
+  sched_setaffinity(thread_id, sizeof set, &set);
+}
 
 std::uint16_t find_free_port() {
   const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -93,7 +97,8 @@ void wait_until(const std::string& description, const std::function<bool()>& is_
   }
 }
 
-ServerProcess::ServerProcess(const Settings& settings, const std::vector<std::string>& arguments) {
+ServerProcess::ServerProcess(const Settings& settings, const std::vector<std::string>& arguments,
+                             const char* program) {
   const std::vector<char*> pointers = rack::make_argument_vector(arguments);
   process_id_ = fork();
   if (process_id_ < 0) get_or_throw<void>(make_system_error("cannot start " + arguments[0]));
@@ -103,7 +108,7 @@ ServerProcess::ServerProcess(const Settings& settings, const std::vector<std::st
   // The pool process gives itself this priority.
   setpriority(PRIO_PROCESS, 0, -15);
   dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDOUT_FILENO);
-  execvp(pointers[0], pointers.data());
+  execvp(program != nullptr ? program : pointers[0], pointers.data());
   _exit(127);
 }
 

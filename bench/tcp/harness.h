@@ -23,9 +23,8 @@ inline constexpr std::size_t kKeyBytes = 12;
 
 struct Settings {
   // Every server runs on `server_cores`, and every client on `client_cores`.
-  cpu_set_t server_cores;
-  cpu_set_t client_cores;
-  int cores_per_side;
+  std::vector<int> server_cores;
+  std::vector<int> client_cores;
   std::uint64_t key_count;
   // Both are multiples of 8.
   std::size_t value_bytes = 64;
@@ -33,9 +32,11 @@ struct Settings {
   // The size of the content that page reads and the stream deliver.
   std::uint64_t content_bytes;
   Duration run_duration;
-  // Several devices share `server_cores`.
+  // Several devices divide `server_cores`, or share them if there are fewer cores than devices.
   std::uint32_t device_count = 1;
 };
+
+enum class Operation : std::uint8_t { get, put };
 
 // One client thread's request. Returns how many keys or bytes it received and checked.
 using Step = std::function<std::uint64_t(std::mt19937_64& generator)>;
@@ -48,7 +49,8 @@ double measure_rate(const Settings& settings, const std::vector<Step>& steps, Du
 void fill_content(std::uint64_t offset, MutableBytes output);
 void check_content(std::uint64_t offset, Bytes bytes);
 
-void pin_thread(const cpu_set_t& cores);
+// A `thread_id` of 0 is the calling thread.
+void pin_thread(std::span<const int> cores, pid_t thread_id = 0);
 [[nodiscard]] std::uint16_t find_free_port();
 // Calls `is_ready` until it returns true, for at most 10 s.
 void wait_until(const std::string& description, const std::function<bool()>& is_ready);
@@ -56,7 +58,9 @@ void wait_until(const std::string& description, const std::function<bool()>& is_
 // A child process on the server cores, which ends with this object or this process.
 class ServerProcess {
  public:
-  ServerProcess(const Settings& settings, const std::vector<std::string>& arguments);
+  // By default, `program` is the first argument.
+  ServerProcess(const Settings& settings, const std::vector<std::string>& arguments,
+                const char* program = nullptr);
   ServerProcess(const ServerProcess&) = delete;
   ServerProcess& operator=(const ServerProcess&) = delete;
   ~ServerProcess();

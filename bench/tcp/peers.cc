@@ -22,6 +22,15 @@ asio::io_context& get_io_context() {
 
 Tcp::endpoint make_endpoint(std::uint16_t port) { return {asio::ip::address_v4::loopback(), port}; }
 
+constexpr std::size_t kSendBytes = std::size_t{1} << 20;
+
+// Lifts Asio's default limit of 64 KiB per system call.
+std::size_t transfer_all(const boost::system::error_code& error, std::size_t /*size*/) {
+  return error ? 0 : SIZE_MAX;
+}
+
+}  // namespace
+
 std::shared_ptr<Tcp::socket> connect_to(std::uint16_t port) {
   auto socket = std::make_shared<Tcp::socket>(get_io_context());
   wait_until("a server on port " + std::to_string(port), [&] {
@@ -33,22 +42,13 @@ std::shared_ptr<Tcp::socket> connect_to(std::uint16_t port) {
   return socket;
 }
 
-constexpr std::size_t kSendBytes = std::size_t{1} << 20;
-
-// Lifts Asio's default limit of 64 KiB per system call.
-std::size_t transfer_all(const boost::system::error_code& error, std::size_t /*size*/) {
-  return error ? 0 : SIZE_MAX;
-}
-
-}  // namespace
-
 Memcached::Memcached(const Settings& settings)
     : settings_(settings),
       port_(find_free_port()),
       // The default limit of 20 requests per event would interrupt a pipelined load.
       process_(settings, {"memcached", "--listen=127.0.0.1", concatenate("--port=", port_),
-                          concatenate("--threads=", settings.cores_per_side), "--memory-limit=1024",
-                          "--max-reqs-per-event=1000", "--user=root"}) {
+                          concatenate("--threads=", settings.server_cores.size()),
+                          "--memory-limit=1024", "--max-reqs-per-event=1000", "--user=root"}) {
   const auto socket = connect_to(port_);
   std::string request;
   std::string value(settings.value_bytes, ' ');

@@ -6,6 +6,9 @@
 #include <list>
 #include <optional>
 #include <thread>
+#include <utility>
+
+#include <boost/asio/ip/tcp.hpp>
 
 #include "harness.h"
 #include "rackpool/node.h"
@@ -13,6 +16,9 @@
 #include "support/temporary_directory.h"
 
 namespace rackpool::tcp_benchmark {
+
+// Waits for the server on loopback.
+[[nodiscard]] std::shared_ptr<boost::asio::ip::tcp::socket> connect_to(std::uint16_t port);
 
 class Memcached {
  public:
@@ -25,6 +31,21 @@ class Memcached {
   const Settings& settings_;
   std::uint16_t port_;
   ServerProcess process_;
+};
+
+// One primary for each server core, and at least three. Each has a replica on the same cores.
+class RedisCluster {
+ public:
+  explicit RedisCluster(const Settings& settings);
+
+  // GETs or SETs of `batch_size` random keys, on a connection of its own to each primary.
+  [[nodiscard]] Step make_batch_step(Operation operation, std::size_t batch_size) const;
+
+ private:
+  const Settings& settings_;
+  TemporaryDirectory directory_;
+  std::list<ServerProcess> processes_;
+  std::vector<std::uint16_t> primary_ports_;
 };
 
 // A thread per connection that sends the content from memory, again and again.
@@ -41,13 +62,14 @@ class PlainStream {
   std::list<std::jthread> senders_;
 };
 
-// A pool process, and one node for each client thread.
+// A pool process or several devices, and one node for each client thread.
 class TcpRack {
  public:
   TcpRack(const Settings& settings, std::size_t node_count);
 
-  // One get_batch of `batch_size` random keys.
-  [[nodiscard]] Step make_lookup_step(std::size_t node_index, std::size_t batch_size);
+  // One get_batch or put_batch of `batch_size` random keys.
+  [[nodiscard]] Step make_batch_step(std::size_t node_index, Operation operation,
+                                     std::size_t batch_size);
   // One page_cache::read of `read_bytes` at a random aligned offset.
   [[nodiscard]] Step make_read_step(std::size_t node_index);
 
@@ -58,9 +80,11 @@ class TcpRack {
 
   [[nodiscard]] PoolLocation start_devices(const PoolOptions& options);
   [[nodiscard]] PoolLocation start_pool_process(const PoolOptions& options);
+  [[nodiscard]] Step make_lookup_step(std::size_t node_index, std::size_t batch_size);
+  [[nodiscard]] Step make_put_step(std::size_t node_index, std::size_t batch_size);
   void load_data(std::size_t node_index);
 
-  const Settings& settings_;
+  const Settings settings_;
   RackDirectory directory_;
   std::optional<ServerProcess> process_;
   std::vector<Node> nodes_;

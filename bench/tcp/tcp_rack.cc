@@ -23,6 +23,32 @@ PageSource make_page_source(const Settings& settings) {
       }};
 }
 
+class PutBatch {
+ public:
+  PutBatch(std::size_t size, std::size_t value_bytes)
+      : keys_(size), values_(size * value_bytes), writes_(size) {}
+
+  template <typename Generator>
+  std::size_t put_values(Session& session, Generator generate_key_index) {
+    const std::size_t value_bytes = values_.size() / writes_.size();
+    for (std::size_t index = 0; index < writes_.size(); ++index) {
+      const std::uint64_t key_index = generate_key_index();
+      const MutableBytes value = std::span(values_).subspan(index * value_bytes, value_bytes);
+      keys_[index] = make_key(key_index);
+      fill_content(key_index * value_bytes, value);
+      writes_[index].key = {kTenant, {keys_[index].data(), kKeyBytes}};
+      writes_[index].value = value;
+    }
+    get_or_throw(session.put_batch(writes_));
+    return writes_.size();
+  }
+
+ private:
+  std::vector<std::array<char, kKeyBytes>> keys_;
+  std::vector<std::byte> values_;
+  std::vector<Write> writes_;
+};
+
 }  // namespace
 
 TcpRack::RackDirectory::~RackDirectory() { static_cast<void>(rack::stop_rack({get_path()})); }
@@ -34,6 +60,15 @@ PoolLocation TcpRack::start_devices(const PoolOptions& options) {
                                           {.pool = options, .device_count = settings_.device_count},
                                           rack::StartMode::detached));
   }).get();
+  const std::span cores(settings_.server_cores);
+  const std::size_t share = cores.size() / settings_.device_count;
+  for (std::uint32_t id = 0; share != 0 && id < settings_.device_count; ++id) {
+    const daemon::ProcessLayout device = daemon::RackLayout{directory_.get_path()}.get_device(id);
+    const std::string tasks =
+        concatenate("/proc/", rack::find_process_id(device).value_or(0), "/task");
+    for (const auto& task : std::filesystem::directory_iterator(tasks))
+      pin_thread(cores.subspan(id * share, share), std::stoi(task.path().filename()));
+  }
   return {.rack_directory = directory_.get_path()};
 }
 
@@ -76,19 +111,32 @@ TcpRack::TcpRack(const Settings& settings, std::size_t node_count) : settings_(s
 
 void TcpRack::load_data(std::size_t node_index) {
   Session session = get_or_throw(nodes_[node_index].open_session());
-  std::vector<std::byte> buffer(settings_.value_bytes);
-  for (std::uint64_t index = node_index; index < settings_.key_count; index += nodes_.size()) {
-    fill_content(index * settings_.value_bytes, buffer);
-    get_or_throw(session.put({kTenant, {make_key(index).data(), kKeyBytes}}, buffer));
-  }
+  constexpr std::size_t kLoadBatchSize = 256;
+  PutBatch batch(kLoadBatchSize, settings_.value_bytes);
+  for (std::uint64_t index = node_index; index < settings_.key_count;)
+    batch.put_values(
+        session, [&] { return std::exchange(index, index + nodes_.size()) % settings_.key_count; });
   constexpr std::size_t kLoadBytes = std::size_t{1} << 20;
-  buffer.resize(kLoadBytes);
+  std::vector<std::byte> buffer(kLoadBytes);
   const std::uint64_t read_count = settings_.content_bytes / kLoadBytes;
   for (std::uint64_t index = read_count * node_index / nodes_.size();
        index < read_count * (node_index + 1) / nodes_.size(); ++index) {
     get_or_throw(
         page_cache::read(session, make_page_source(settings_), index * kLoadBytes, buffer));
   }
+}
+
+Step TcpRack::make_batch_step(std::size_t node_index, Operation operation, std::size_t batch_size) {
+  return operation == Operation::get ? make_lookup_step(node_index, batch_size)
+                                     : make_put_step(node_index, batch_size);
+}
+
+Step TcpRack::make_put_step(std::size_t node_index, std::size_t batch_size) {
+  return [session = std::make_shared<Session>(get_or_throw(nodes_[node_index].open_session())),
+          key_count = settings_.key_count,
+          batch = PutBatch(batch_size, settings_.value_bytes)](std::mt19937_64& generator) mutable {
+    return batch.put_values(*session, [&] { return generator() % key_count; });
+  };
 }
 
 Step TcpRack::make_lookup_step(std::size_t node_index, std::size_t batch_size) {
