@@ -62,9 +62,8 @@ class ReplayCommand final : public Command {
     parser.add_option("--transport", transport_, "How nodes reach the pool (default: file)")
         ->check(CLI::IsMember({"file", "native"}));
     add_number_option(parser, "--devices", options_.device_count,
-                      "Serve the pool from several devices, over TCP")
-        ->check(CLI::Range(1, 64).description(""))
-        ->excludes("--transport");
+                      "Serve the pool from several devices, by default over TCP")
+        ->check(CLI::Range(1, 64).description(""));
     parser.add_option("--cache-mode", cache_mode_, "The simulated cache's mode (default: fast)")
         ->check(CLI::IsMember({"fast", "adversarial"}));
     add_size_option(parser, "--cache-size", options_.cache_bytes,
@@ -87,6 +86,7 @@ class ReplayCommand final : public Command {
     RACKPOOL_TRY(check_report_path());
     if (cache_mode_ == "adversarial") options_.cache_mode = CacheMode::adversarial;
     options_.is_native = transport_ == "native";
+    options_.maps_devices = transport_ == "file";
     options_.parent_directory = std::filesystem::temp_directory_path();
     RACKPOOL_ASSIGN(report, replay::replay_workload(workload, options_));
     std::ofstream output(report_path_);

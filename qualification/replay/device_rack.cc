@@ -14,6 +14,8 @@
 namespace rackpool::replay {
 namespace {
 
+using daemon::Transport;
+
 void serve_faults(const daemon::RackLayout& rack, const daemon::Settings& settings, int socket) {
   const Status status = rack::start_pool_process(rack, settings, rack::StartMode::detached);
   std::ignore = daemon::send_message(
@@ -37,7 +39,7 @@ DeviceRack::~DeviceRack() {
 }
 
 Status DeviceRack::start_devices(const std::filesystem::path& directory, const PoolOptions& options,
-                                 std::uint32_t device_count) {
+                                 std::uint32_t device_count, bool maps_devices) {
   std::array<int, 2> sockets{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0)
     return make_system_error("cannot create a socket");
@@ -49,7 +51,13 @@ Status DeviceRack::start_devices(const std::filesystem::path& directory, const P
     socket_ = {};
     ::setsid();
     [&]() noexcept {
-      serve_faults({directory}, {.pool = options, .device_count = device_count},
+      serve_faults({directory},
+                   {.pool = options,
+                    .transport = options.is_native ? Transport::native
+                                 : maps_devices    ? Transport::file
+                                                   : Transport::tcp,
+                    .device_count = device_count,
+                    .explicit_keys = {"pool.transport"}},
                    child_socket.get());
     }();
     ::_exit(0);

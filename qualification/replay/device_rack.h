@@ -19,7 +19,8 @@ class DeviceRack {
 
   // Call it once, while this process has one thread. `directory` is removed with the devices.
   [[nodiscard]] Status start_devices(const std::filesystem::path& directory,
-                                     const PoolOptions& options, std::uint32_t device_count);
+                                     const PoolOptions& options, std::uint32_t device_count,
+                                     bool maps_devices);
   // `kind` is one of `rackpool fault`. Faults take effect in order, and a failure is printed.
   [[nodiscard]] Status request_fault(std::string_view kind, std::uint32_t device_id) const;
 

@@ -17,7 +17,8 @@ PrivateRack::~PrivateRack() {
 }
 
 Status PrivateRack::create_rack(const std::filesystem::path& parent_directory,
-                                const PoolOptions& options, std::uint32_t device_count) {
+                                const PoolOptions& options, std::uint32_t device_count,
+                                bool maps_devices) {
   std::string directory = parent_directory / "rackpool-replay-XXXXXX";
   if (::mkdtemp(directory.data()) == nullptr) {
     return make_system_error(concatenate("cannot create a directory in ", parent_directory));
@@ -25,7 +26,7 @@ Status PrivateRack::create_rack(const std::filesystem::path& parent_directory,
   directory_ = directory;
   if (device_count > 1) {
     devices_ = std::make_unique<DeviceRack>();
-    return devices_->start_devices(directory_, options, device_count);
+    return devices_->start_devices(directory_, options, device_count, maps_devices);
   }
   RACKPOOL_ASSIGN(pool_file, create_unnamed_pool(options));
   pool_file_ = std::move(pool_file);

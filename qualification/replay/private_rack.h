@@ -20,7 +20,8 @@ class PrivateRack {
 
   // Call it once. The pool's memory is allocated here, as hardware's is, and not at its first use.
   [[nodiscard]] Status create_rack(const std::filesystem::path& parent_directory,
-                                   const PoolOptions& options, std::uint32_t device_count = 1);
+                                   const PoolOptions& options, std::uint32_t device_count = 1,
+                                   bool maps_devices = false);
   // Returns an unnamed file of at least `size` bytes in the same kind of memory as the pool.
   [[nodiscard]] Result<FileDescriptor> create_memory_file(std::uint64_t size) const;
 

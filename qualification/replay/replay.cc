@@ -326,7 +326,7 @@ Result<nlohmann::ordered_json> replay_workload(const Workload& workload,
                                  .cache_mode = options.cache_mode,
                                  .round_trip_latency = options.round_trip_latency,
                                  .is_native = options.is_native},
-                                options.device_count));
+                                options.device_count, options.maps_devices));
   RACKPOOL_ASSIGN(inspector, Inspector::open(rack.get_location()));
   Context context(workload, options, rack.get_location());
   if (options.has_memcpy_peer) {

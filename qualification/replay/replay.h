@@ -24,7 +24,8 @@ struct ReplayOptions {
   // The most updates of one `put_batch`. 1 calls `put`.
   std::uint32_t update_batch_size = kMaxUpdateBatchSize;
   bool is_native = false;
-  // Several devices serve the pool over TCP.
+  // Several devices serve the pool over TCP, unless `maps_devices` is set.
+  bool maps_devices = false;
   std::uint32_t device_count = 1;
 };
 

@@ -30,12 +30,12 @@ Status validate_options(const RunOptions& options, bool is_whole_rack) {
   }
   if (options.faults.has_kind(FaultKind::executor) && !options.has_own_executor()) {
     return make_error(ErrorCode::invalid_argument,
-                      "the fault executor needs --transport file or native");
+                      "the fault executor needs --transport file or native, and one device");
   }
   if (options.faults.has_kind(FaultKind::device) && !options.has_own_replicas())
     return make_error(ErrorCode::invalid_argument, "the fault device needs --devices 3 or more");
-  if (options.device_count > 1 && options.transport != daemon::Transport::tcp)
-    return make_error(ErrorCode::invalid_argument, "--devices needs --transport tcp");
+  if (options.device_count > 1 && options.transport == daemon::Transport::native)
+    return make_error(ErrorCode::invalid_argument, "--devices needs --transport tcp or file");
   if (!options.faults.has_kind(FaultKind::quarter_rack) &&
       !options.faults.has_kind(FaultKind::whole_rack)) {
     return {};
@@ -97,16 +97,17 @@ Result<Report> run_in_directory(RunOptions options, std::optional<off_t> retaine
   const daemon::Settings settings{.pool = make_pool_options(options),
                                   .transport = options.transport,
                                   .listen_address = "127.0.0.1:0",
-                                  .device_count = options.device_count};
+                                  .device_count = options.device_count,
+                                  .explicit_keys = {"pool.transport"}};
+  const bool has_pool_process = options.has_own_pool_process();
   options.location = {.rack_directory = rack.directory};
-  const Status started = options.transport != daemon::Transport::file
+  const Status started = has_pool_process
                              ? rack::start_pool_process(rack, settings, rack::StartMode::detached)
                              : rack::create_memory_pool(rack.directory, settings.pool);
   Result<Report> report =
       started ? run_on_pool(options, retained_file_bytes) : tl::unexpected(started.error());
-  RACKPOOL_TRY(options.transport != daemon::Transport::file
-                   ? rack::stop_rack(rack).map([](bool) {})
-                   : rack::remove_memory_pool(rack.directory));
+  RACKPOOL_TRY(has_pool_process ? rack::stop_rack(rack).map([](bool) {})
+                                : rack::remove_memory_pool(rack.directory));
   return report;
 }
 

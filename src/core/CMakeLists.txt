@@ -17,7 +17,7 @@ set_property(SOURCE base/prefetching_hash_avx512.cc
 set_property(SOURCE base/medium_hash.cc PROPERTY COMPILE_OPTIONS ${hash_options})
 
 # Its SIGBUS handler can interrupt the thread sanitizer's runtime, and so must not call it.
-set_property(SOURCE fabric/pool_file/pool_mapping.cc PROPERTY COMPILE_OPTIONS -fno-sanitize=thread)
+set_property(SOURCE fabric/pool_file/guarded_region.cc PROPERTY COMPILE_OPTIONS -fno-sanitize=thread)
 
 # The standard library's assertions would add 4 to 11% to the instructions of a lookup or a put. See
 # journal/decisions/exhausted-resources.md.

@@ -47,6 +47,7 @@ endif()
 add_simulator_test(seeds.devices --features devices ${device_options})
 add_divided_simulator_test(regression_seeds 6
                            --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
+add_simulator_test(seeds.mapped_devices --features mapped_devices ${device_options})
 add_simulator_test(large_rack --node-count 160 --seed-count 3)
 add_divided_simulator_test(large_remote_rack 3 --node-count 160 --seed-count 3 --features remote)
 

@@ -284,8 +284,8 @@ def test_devices_on_separate_machines_share_one_settings_file(create_rack, tmp_p
 @pytest.mark.parametrize("options, exit_code, message", [
     ({"devices": 0}, EXIT_USAGE, "1 to 64 devices, not 0"),
     ({"devices": 65}, EXIT_USAGE, "1 to 64 devices, not 65"),
-    ({"transport": "file"}, EXIT_USAGE, "needs --transport tcp"),
-    ({"transport": "native"}, EXIT_USAGE, "needs --transport tcp"),
+    ({"transport": "file", "round_trip_latency": "1us"}, EXIT_USAGE, "has no latency profile"),
+    ({"transport": "native"}, EXIT_USAGE, "needs --transport tcp or file"),
     ({"pool_file": "pool"}, EXIT_USAGE, "does not accept --pool-file"),
     ({"etcd": "127.0.0.1:2379"}, EXIT_USAGE, "is not a URL"),
     ({"pool_size": "4TiB"}, EXIT_FULL, "available")])

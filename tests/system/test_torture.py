@@ -51,9 +51,11 @@ def test_rack_keeps_every_promise(tmp_path, transport, node_count):
 
 
 @pytest.mark.cores(6)
-def test_rack_of_several_devices_keeps_every_promise(tmp_path):
+@pytest.mark.parametrize("transport", ["file", "tcp"])
+def test_rack_of_several_devices_keeps_every_promise(tmp_path, transport):
     report = expect_pass(tmp_path / "report.json", "--nodes", min(8, 2 * CORE_COUNT), "--devices",
-                         4, "--duration", "15s", "--operations-per-s", OPERATIONS_PER_S // 4)
+                         4, "--transport", transport, "--duration", "15s", "--operations-per-s",
+                         OPERATIONS_PER_S // 4)
     assert [kind for kind, count in report["faults"].items() if count == 0] == ["executor"]
 
 

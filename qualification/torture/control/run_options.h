@@ -27,13 +27,13 @@ struct RunOptions {
   std::uint32_t device_count = 1;
 
   [[nodiscard]] bool has_own_pool_process() const {
-    return !location && transport != daemon::Transport::file;
+    return !location && (transport != daemon::Transport::file || device_count > 1);
   }
   [[nodiscard]] bool has_own_replicas() const {
     return !location && device_count >= device::kMinReplicatedDeviceCount;
   }
   [[nodiscard]] bool has_own_executor() const {
-    return !location && transport != daemon::Transport::tcp;
+    return !location && transport != daemon::Transport::tcp && device_count == 1;
   }
 };
 

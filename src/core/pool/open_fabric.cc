@@ -7,6 +7,7 @@
 #include "core/base/standard_descriptors.h"
 #include "core/base/text_list.h"
 #include "core/fabric/transport/file/file_fabric.h"
+#include "core/fabric/transport/local/replica_mapper.h"
 #include "core/fabric/transport/native/native_fabric.h"
 #include "core/fabric/transport/tcp/device_fabric.h"
 #include "core/fabric/transport/tcp/tcp_fabric.h"
@@ -51,9 +52,15 @@ Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
   RACKPOOL_TRY(reserve_standard_descriptors());
   RACKPOOL_ASSIGN(resolved, resolve_pool_location(location));
   if (resolved.address.empty()) return open_local_fabric(resolved.rack_directory / "pool");
-  if (const std::vector<std::string> addresses = split_list(resolved.address); addresses.size() > 1)
+  const std::vector<std::string> addresses = split_list(resolved.address);
+  if (addresses.size() <= 1)
+    return open_tcp_fabric(resolved.address, resolved.credentials_directory);
+  const local::DeviceFiles files(resolve_rack_directory(resolved.rack_directory));
+  if (!location.address.empty() || ::access(files.get_marker_path().c_str(), F_OK) != 0)
     return tcp::open_device_fabric(addresses, resolved.credentials_directory);
-  return open_tcp_fabric(resolved.address, resolved.credentials_directory);
+  return tcp::open_device_fabric(
+      addresses, resolved.credentials_directory,
+      [&](const ShardMap& map) { return local::create_replica_mapper(files, map); });
 }
 
 }  // namespace rackpool

@@ -11,6 +11,6 @@ target_link_libraries(rackpool_device_status PUBLIC rackpool_support nlohmann_js
                       PRIVATE OpenSSL::SSL)
 
 add_library(rackpool_device STATIC controller.cc etcd_client.cc etcd_map_store.cc etcd_supervisor.cc
-                                   map_file.cc map_planner.cc shard_host.cc)
+                                   map_file.cc map_planner.cc reset_counter.cc shard_host.cc)
 target_link_libraries(rackpool_device PUBLIC rackpool_device_status spdlog::spdlog
                       PRIVATE rackpool_registry_names PkgConfig::device_curl)

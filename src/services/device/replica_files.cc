@@ -12,6 +12,7 @@
 #include "core/base/units.h"
 #include "core/fabric/pool_file/generation_record.h"
 #include "core/fabric/pool_file/session_record.h"
+#include "core/fabric/transport/local/device_files.h"
 #include "core/layout/layout.h"
 #include "services/support/cgroup_limit.h"
 #include "services/support/file_replacement.h"
@@ -26,6 +27,7 @@ constexpr const char* kMapName = "map";
 constexpr const char* kSnapshotIdName = "snapshot-id";
 constexpr std::string_view kReplicaPrefix = "replica-";
 constexpr std::uint64_t kPageBytes = 4096;
+static_assert(kPageBytes == local::kReplicaHeaderBytes);
 // "RPREPL01"
 constexpr std::uint64_t kReplicaMagic = 0x31304c5045525052;
 
@@ -304,13 +306,16 @@ void ReplicaFiles::remove_replicas_except(const std::vector<ReplicaReport>& kept
     kept_paths.insert(get_path(kept.shard, kept.replica));
   for (const fs::path& path : list_replica_paths(directory_)) {
     if (kept_paths.contains(path)) continue;
-    const FileDescriptor file = open_for_reading(path);
+    const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
     ::unlink(path.c_str());
     // A restored replica has a second link.
     struct stat status = {};
     if (const std::optional<ReplicaHeader> header = read_header(file);
         header && ::fstat(file.get(), &status) == 0 && status.st_nlink == 0) {
       SessionRecord::remove_if_unused(get_record_user(file.get()), header->instance_id);
+      // A node may still map the file. Its term word is clear, or its reset count has changed.
+      ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, kPageBytes,
+                  status.st_size);
     }
   }
 }
@@ -350,6 +355,13 @@ Status remove_replica_directory(const fs::path& directory) {
   if (!error) return {};
   return make_error(ErrorCode::io_error,
                     concatenate("cannot remove ", directory, ": ", error.message()));
+}
+
+void remove_reset_counts(const fs::path& rack_directory) {
+  const local::DeviceFiles files(rack_directory);
+  ::unlink(files.get_marker_path().c_str());
+  for (std::uint32_t id = 0; id < kMaxDeviceCount; ++id)
+    ::unlink(files.get_reset_count_path(DeviceId{id}).c_str());
 }
 
 std::optional<SavedPool> load_saved_pool(const fs::path& directory) {

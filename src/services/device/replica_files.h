@@ -51,6 +51,9 @@ class ReplicaFiles {
 // Deletes a device's memory or snapshot, which then counts as missing even after a crash.
 [[nodiscard]] Status remove_replica_directory(const std::filesystem::path& directory);
 
+// Deletes what the devices of a `file` pool keep beside their memories.
+void remove_reset_counts(const std::filesystem::path& rack_directory);
+
 struct SavedPool {
   PoolOptions options;
   std::uint32_t device_count = 0;

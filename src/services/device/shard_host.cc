@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/base/errors.h"
+#include "core/fabric/transport/local/device_files.h"
 #include "core/pool/creation/shard_plan.h"
 
 namespace rackpool::device {
@@ -122,6 +123,8 @@ Result<ReplicaId> ShardHost::add_replica(const ReplicaPlan& plan) {
                   plan.role == Role::restored_head
                       ? files_.restore_replica(*state.map, plan.shard, plan.previous, replica)
                       : files_.create_replica(*state.map, plan.shard, replica));
+  if (options_.reset_count != nullptr)
+    memory->publisher = {local::get_term_word(memory->get_address()), *options_.reset_count};
   auto origin =
       plan.role == Role::tail ? shard::ReplicaOrigin::empty : shard::ReplicaOrigin::restored;
   if (plan.role == Role::first_head) {

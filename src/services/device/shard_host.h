@@ -15,6 +15,8 @@ struct ShardHostOptions {
   // For a new pool.
   PoolOptions pool;
   std::uint32_t device_count = 0;
+  // Null unless nodes map the replicas.
+  const std::atomic<std::uint64_t>* reset_count = nullptr;
   // Called once, with the first adopted map. The result outlives every call to the host.
   std::function<shard::ShardServer&(const ShardMap&)> start_server;
   // A ShardServer serves one pool. After this call, the host ignores all maps.

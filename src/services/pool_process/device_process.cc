@@ -7,10 +7,12 @@
 #include "core/base/errors.h"
 #include "core/base/hash.h"
 #include "core/base/text_list.h"
+#include "core/fabric/transport/local/device_files.h"
 #include "core/fabric/transport/tcp/control_client.h"
 #include "core/fabric/transport/tcp/credentials.h"
 #include "core/fabric/transport/tcp/endpoint.h"
 #include "services/device/etcd_map_store.h"
+#include "services/device/reset_counter.h"
 #include "services/device/shard_host.h"
 #include "services/pool_process/device_server.h"
 #include "services/support/files.h"
@@ -61,6 +63,7 @@ class RunningDevice final : public DeviceProcess {
 
   Status start(const daemon::RackLayout& rack, std::function<void()> on_pool_replaced) {
     RACKPOOL_TRY(prepare_store(rack.get_device(settings_.device_id).get_etcd_directory()));
+    RACKPOOL_TRY(prepare_mappings(local::DeviceFiles(rack.directory)));
     PoolOptions pool = settings_.pool;
     pool.is_remote = true;
     host_ = std::make_unique<ShardHost>(ShardHostOptions{
@@ -68,6 +71,7 @@ class RunningDevice final : public DeviceProcess {
         .map_file = rack.get_device_map_file(settings_.device_id),
         .pool = pool,
         .device_count = static_cast<std::uint32_t>(addresses_.size()),
+        .reset_count = reset_counter_ ? &reset_counter_->get_count() : nullptr,
         .start_server = [this](const ShardMap& map) -> auto& { return server_->start_shards(map); },
         .on_pool_replaced = std::move(on_pool_replaced)});
     controller_ = std::make_unique<Controller>(*store_, *host_, clock_);
@@ -93,6 +97,18 @@ class RunningDevice final : public DeviceProcess {
   }
 
  private:
+  Status prepare_mappings(const local::DeviceFiles& files) {
+    if (settings_.transport != daemon::Transport::file) {
+      ::unlink(files.get_marker_path().c_str());
+      return {};
+    }
+    RACKPOOL_ASSIGN(counter, ResetCounter::start(files.get_reset_count_path(identity_.device)));
+    reset_counter_ = std::move(counter);
+    if (FileDescriptor(::open(files.get_marker_path().c_str(), O_CREAT | O_CLOEXEC, 0600)))
+      return {};
+    return make_system_error(concatenate("cannot create ", files.get_marker_path()));
+  }
+
   Status prepare_store(const std::filesystem::path& etcd_directory) {
     EtcdMapStoreOptions options{.endpoints = split_list(settings_.etcd_endpoints)};
     if (!options.endpoints.empty()) {
@@ -237,6 +253,7 @@ class RunningDevice final : public DeviceProcess {
   FailureDetector detector_;
   std::unique_ptr<EtcdMapStore> store_;
   std::unique_ptr<EtcdSupervisor> supervisor_;
+  std::unique_ptr<ResetCounter> reset_counter_;
   std::unique_ptr<ShardHost> host_;
   std::unique_ptr<Controller> controller_;
   std::unique_ptr<tcp::DeviceServer> server_;

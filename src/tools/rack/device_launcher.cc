@@ -35,8 +35,10 @@ tl::unexpected<Error> make_settings_error(std::string_view problem) {
 }
 
 Status check_device_settings(const RackLayout& rack, const Settings& settings) {
-  if (settings.transport != daemon::Transport::tcp)
-    return make_settings_error("needs --transport tcp");
+  if (settings.is_native()) return make_settings_error("needs --transport tcp or file");
+  if (settings.transport == daemon::Transport::file &&
+      settings.pool.round_trip_latency != Duration::zero())
+    return make_settings_error("has no latency profile (--round-trip-latency) on --transport file");
   if (!settings.pool_file.empty())
     return make_settings_error("is held in memory, and does not accept --pool-file (pool.file)");
   if (std::error_code error; exists(symlink_status(rack.directory / "pool", error))) {
@@ -256,6 +258,9 @@ Status launch_device(RackChange& change, Settings settings, StartMode mode) {
                                   "--pool-address (pool.address), from 0 to ",
                                   addresses.size() - 1));
   }
+  if (settings.transport == daemon::Transport::file)
+    return make_settings_error(
+        "with --transport file is on one machine, and accepts no --pool-address (pool.address)");
   const ProcessLayout layout = rack.get_device(id);
   RACKPOOL_TRY(check_not_running(layout, describe_device(id)));
   if (settings.listen_address.empty()) settings.listen_address = addresses[id];

@@ -41,6 +41,9 @@ class ShardedPool::CheckedLink final : public Link {
   void revoke(std::span<const Incarnation> incarnations) override { link_->revoke(incarnations); }
   void detach() override { link_->detach(); }
   [[nodiscard]] const Error* get_shard_loss() const override { return link_->get_shard_loss(); }
+  [[nodiscard]] std::uint64_t get_round_trip_bytes() const override {
+    return link_->get_round_trip_bytes();
+  }
   [[nodiscard]] bool has_shards() const override { return true; }
   [[nodiscard]] bool has_network_latency() const override { return true; }
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {
@@ -83,7 +86,7 @@ class ShardedPool::CheckedFabric final : public EmulatedFabric {
     while (true) {
       fabric_ = shard::open_sharded_fabric(
           *runtime_, [this](std::uint64_t) { return create_channel(); }, pool.map_.device_count,
-          std::chrono::hours(1));
+          std::chrono::hours(1), [&](const ShardMap&) { return pool.create_mapper(); });
       if (!has_error(fabric_, ErrorCode::unavailable)) return;
       pool.scheduler_.sleep_for(std::chrono::milliseconds(10));
     }

@@ -5,9 +5,48 @@ namespace rackpool::simulation {
 using shard::ReplicaOrigin;
 using shard::ReplicaStatus;
 
+namespace {
+
+std::atomic<std::uint64_t>& get_atomic(std::uint64_t& word) {
+  return reinterpret_cast<std::atomic<std::uint64_t>&>(word);
+}
+
+}  // namespace
+
+class ShardedPool::Mapper final : public shard::MemberMapper {
+ public:
+  explicit Mapper(ShardedPool& pool) : pool_(pool) {}
+
+  std::optional<shard::MemberMapping> map_member(ShardId shard, Role,
+                                                 const ChainMember& member) override {
+    DeviceState& state = pool_.get_state(member.device);
+    if (!state.images.contains(shard)) return std::nullopt;
+    Image& image = **images_.insert(state.images[shard]).first;
+    return shard::MemberMapping{pool_.find_memory(member.device, shard),
+                                &get_atomic(image.term_word), &get_atomic(state.reset_count)};
+  }
+
+ private:
+  ShardedPool& pool_;
+  std::set<std::shared_ptr<Image>> images_;
+};
+
+std::unique_ptr<shard::MemberMapper> ShardedPool::create_mapper() {
+  return options_.is_mapped ? std::make_unique<Mapper>(*this) : nullptr;
+}
+
 class ShardedPool::Memory final : public shard::ReplicaMemory {
  public:
-  explicit Memory(std::shared_ptr<Image> image) : image_(std::move(image)) {}
+  Memory(std::shared_ptr<Image> image, DeviceState& state, bool is_mapped)
+      : image_(std::move(image)), state_(state), is_mapped_(is_mapped) {
+    if (is_mapped) publisher = {get_atomic(image_->term_word), get_atomic(state.reset_count)};
+  }
+  // The device reuses the memory of a replica that has ended.
+  ~Memory() override {
+    if (!is_mapped_ || state_.is_being_killed) return;
+    std::ranges::fill(image_->words, 0);
+    image_->replica = ReplicaId::none;
+  }
 
   std::byte* get_address() override { return reinterpret_cast<std::byte*>(image_->words.data()); }
   bool record_progress(std::uint64_t term, std::uint64_t record_number) override {
@@ -17,6 +56,8 @@ class ShardedPool::Memory final : public shard::ReplicaMemory {
 
  private:
   std::shared_ptr<Image> image_;
+  DeviceState& state_;
+  bool is_mapped_;
 };
 
 ShardedPool::ShardedPool(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder,
@@ -56,12 +97,14 @@ std::shared_ptr<ShardedPool::Image> ShardedPool::create_image() const {
 ChainMember ShardedPool::add_replica(DeviceId id, ShardId shard, ReplicaOrigin origin,
                                      const std::shared_ptr<Image>& image) {
   const ReplicaId replica{random_.draw_bits() | 1};
-  if (!network_.get_device(id).server->add_replica(shard, replica, origin,
-                                                   std::make_unique<Memory>(image))) {
+  if (!network_.get_device(id).server->add_replica(
+          shard, replica, origin,
+          std::make_unique<Memory>(image, get_state(id), options_.is_mapped))) {
     return {};
   }
   (origin == ReplicaOrigin::restored ? image->offered_replica : image->replica) = replica;
   get_state(id).images[shard] = image;
+  get_state(id).initial_reset_counts[replica] = get_state(id).reset_count;
   return {id, replica};
 }
 
@@ -80,6 +123,8 @@ bool ShardedPool::is_reachable(DeviceId id) {
 std::optional<ReplicaStatus> ShardedPool::find_status(const ChainMember& member) {
   const shard::ShardServer* const server = network_.get_device(member.device).server.get();
   if (server == nullptr || !member.exists()) return std::nullopt;
+  DeviceState& state = get_state(member.device);
+  if (state.initial_reset_counts[member.replica] != state.reset_count) return std::nullopt;
   for (const ReplicaStatus& status : server->list_replicas()) {
     if (status.replica == member.replica) return status;
   }
@@ -162,7 +207,11 @@ void ShardedPool::set_cut(DeviceId id, const Cut& cut) {
   network_.release_messages();
 }
 
-void ShardedPool::kill_device(DeviceId id, bool is_silent) { network_.kill_device(id, is_silent); }
+void ShardedPool::kill_device(DeviceId id, bool is_silent) {
+  get_state(id).is_being_killed = true;
+  network_.kill_device(id, is_silent);
+  get_state(id).is_being_killed = false;
+}
 
 void ShardedPool::restart_device(DeviceId id) {
   network_.start_device(id, map_);
@@ -180,6 +229,17 @@ void ShardedPool::save_memory(DeviceId id) {
 
 void ShardedPool::revert_memory(DeviceId id) {
   DeviceState& state = get_state(id);
+  ++state.reset_count;
+  // Nodes keep their mappings.
+  for (const auto& [shard, image] : state.images) {
+    const auto saved = state.saved_images.find(shard);
+    const bool is_saved = saved != state.saved_images.end();
+    std::ranges::fill(image->words, 0);
+    if (is_saved) std::ranges::copy(saved->second.words, image->words.begin());
+    image->term_word = is_saved ? saved->second.term_word : 0;
+    image->replica = ReplicaId::none;
+  }
+  if (network_.get_device(id).server) return;
   state.images.clear();
   for (auto& [shard, image] : std::exchange(state.saved_images, {}))
     state.images[shard] = std::make_shared<Image>(std::move(image));

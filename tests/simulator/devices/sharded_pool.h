@@ -2,6 +2,7 @@
 // for the map, and a controller that follows the rules at the top of shard_server.h.
 #pragma once
 
+#include "core/fabric/shard/direct_reader.h"
 #include "simulator/devices/replication_checker.h"
 
 namespace rackpool::simulation {
@@ -12,6 +13,8 @@ struct ShardedPoolOptions {
   Duration detection_time = std::chrono::milliseconds(300);
   // How late a device sees a map, and the controller acts on a report of a complete copy.
   Duration max_map_delay = std::chrono::milliseconds(1);
+  // Whether nodes load from the devices' memory.
+  bool is_mapped = false;
 };
 
 class ShardedPool final : public PoolBackEnd {
@@ -24,6 +27,7 @@ class ShardedPool final : public PoolBackEnd {
   void inject_fault(NodeId node_id, LinkFault fault, Duration amount) override;
   void release_links(const Process& process) override { network_.close_channels(process); }
 
+  [[nodiscard]] bool is_mapped() const { return options_.is_mapped; }
   [[nodiscard]] const ShardMap& get_map() const { return map_; }
   [[nodiscard]] ReplicationChecker& get_checker() { return checker_; }
   // Whether every shard has two complete members, and every device runs with the stored map.
@@ -45,7 +49,7 @@ class ShardedPool final : public PoolBackEnd {
   // Whether another running device is a complete member wherever this one is.
   [[nodiscard]] bool is_expendable(DeviceId id);
   // Copies the memory of a device. `revert_memory` returns a killed device to that copy, and
-  // without one erases it.
+  // without one erases it. It may also reset a running device whose memory is mapped.
   void save_memory(DeviceId id);
   void revert_memory(DeviceId id);
   // Removes the device's replicas wherever that is legal, whether or not it has failed.
@@ -56,6 +60,7 @@ class ShardedPool final : public PoolBackEnd {
 
  private:
   class Memory;
+  class Mapper;
   class CheckedFabric;
   class CheckedLink;
 
@@ -67,11 +72,16 @@ class ShardedPool final : public PoolBackEnd {
     std::pair<std::uint64_t, std::uint64_t> progress;
     // Its id in the current process, while it waits for a restore.
     ReplicaId offered_replica = ReplicaId::none;
+    std::uint64_t term_word = 0;
   };
   struct DeviceState {
     std::map<ShardId, std::shared_ptr<Image>> images;
     std::map<ShardId, Image> saved_images;
     Duration last_reachable_time{};
+    std::uint64_t reset_count = 0;
+    // By replica, the count when it was added.
+    std::map<ReplicaId, std::uint64_t> initial_reset_counts;
+    bool is_being_killed = false;
   };
 
   [[nodiscard]] DeviceState& get_state(DeviceId id) { return states_[to_integer(id)]; }
@@ -82,6 +92,7 @@ class ShardedPool final : public PoolBackEnd {
   ChainMember add_replica(DeviceId id, ShardId shard, shard::ReplicaOrigin origin,
                           const std::shared_ptr<Image>& image);
   [[nodiscard]] std::shared_ptr<Image> create_image() const;
+  [[nodiscard]] std::unique_ptr<shard::MemberMapper> create_mapper();
   [[nodiscard]] Duration draw_map_delay();
   void publish_map();
 

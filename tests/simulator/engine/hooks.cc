@@ -26,11 +26,15 @@ void set_event_handler(EventHandler handler) { event_handler = std::move(handler
 
 const bool& get_mutant_switch(const char* name) { return find_mutant_switch(name); }
 
-void reach_schedule_point(const char* name) {
+std::uint32_t get_schedule_site(std::string_view name) {
   // The sites of the simulator's own steps have more than 16 bits.
   std::uint16_t site = 0;
-  for (const char character : std::string_view(name)) site = site * 31 + character;
-  Scheduler::get_instance()->take_step(site);
+  for (const char character : name) site = site * 31 + character;
+  return site;
+}
+
+void reach_schedule_point(const char* name) {
+  Scheduler::get_instance()->take_step(get_schedule_site(name));
 }
 
 void wait_for_unlock(const bool& is_locked) {

@@ -30,8 +30,9 @@ void StepPolicy::stop_preemptions() {
   scheduler_.sleep_for(last_preemption_end_ - scheduler_.get_time());
 }
 
-const Task* StepPolicy::wait_for_step(const Trigger& trigger, Duration timeout) {
-  Waiter waiter{&trigger};
+const Task* StepPolicy::wait_for_step(const Trigger& trigger, Duration timeout,
+                                      Duration preemption) {
+  Waiter waiter{&trigger, preemption};
   waiters_.push_back(&waiter);
   scheduler_.wait_on(&waiter, timeout);
   std::erase(waiters_, &waiter);
@@ -51,7 +52,7 @@ Duration StepPolicy::draw_step_duration(std::uint32_t site) {
   }
   Duration mean = options_.round_trip / ((site & kRoundTripSite) != 0 ? 1 : 16);
   if (random_.draw_percent(options_.slow_step_percent)) mean = 4 * options_.round_trip;
-  const Duration duration = Duration(1) + random_.draw_duration(2 * mean);
+  Duration duration = Duration(1) + random_.draw_duration(2 * mean);
   const Task& task = scheduler_.get_current_task();
   if (task.process->node_index < 0) return duration;
 
@@ -65,6 +66,9 @@ Duration StepPolicy::draw_step_duration(std::uint32_t site) {
     }
     waiter->accepted_task = &task;
     scheduler_.wake_all(waiter);
+    if (waiter->preemption == Duration::zero() || options_.preemption_period == 0) continue;
+    duration += waiter->preemption;
+    last_preemption_end_ = std::max(last_preemption_end_, scheduler_.get_time() + duration);
   }
   if (options_.preemption_period == 0 || (hash >> 32) % options_.site_selectivity != 0 ||
       !sample_step(visit_count, options_.preemption_period / options_.site_selectivity)) {

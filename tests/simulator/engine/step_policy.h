@@ -39,12 +39,13 @@ class StepPolicy {
   // Returns when no task is preempted any more.
   void stop_preemptions();
   // Blocks until `trigger` accepts a step of a node's task, and returns that task before it
-  // continues. Returns null after `timeout`.
-  const Task* wait_for_step(const Trigger& trigger, Duration timeout);
+  // continues. Returns null after `timeout`. The step takes `preemption` longer.
+  const Task* wait_for_step(const Trigger& trigger, Duration timeout, Duration preemption = {});
 
  private:
   struct Waiter {
     const Trigger* trigger;
+    Duration preemption;
     const Task* accepted_task = nullptr;
   };
 

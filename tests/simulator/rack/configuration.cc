@@ -123,6 +123,7 @@ void draw_faults(Random& random, Configuration& configuration) {
 
 void draw_device_faults(Random& random, Configuration& configuration) {
   ShardedPoolOptions& devices = configuration.devices;
+  devices.is_mapped = configuration.seed >= kFirstMappedSeed;
   devices.network.latency = configuration.schedule.round_trip / 8;
   // A lost record waits for two ticks of its device, which would add up in a read section.
   if (!configuration.has_deadlines()) devices.network.loss_permille = random.draw_from({0, 2, 10});
@@ -217,6 +218,7 @@ std::vector<std::string_view> list_features(const Configuration& configuration) 
   features.emplace_back(configuration.has_damage() ? "damage" : "no_damage");
   if (configuration.links.is_remote) features.emplace_back("remote");
   if (configuration.device_count > 1) features.emplace_back("devices");
+  if (configuration.devices.is_mapped) features.emplace_back("mapped_devices");
   if (configuration.device_count > 1 &&
       configuration.devices.detection_time > configuration.pool.renew_deadline)
     features.emplace_back("slow_failover");

@@ -62,6 +62,8 @@ enum class DeviceFaultKind {
 
 // The pools of the seeds from this one on have several devices.
 inline constexpr std::uint64_t kFirstShardedSeed = 1'000'000'000;
+// From this one on, nodes also map the devices.
+inline constexpr std::uint64_t kFirstMappedSeed = 2 * kFirstShardedSeed;
 
 inline constexpr std::array<std::string_view, to_integer(DeviceFaultKind::count)> kDeviceFaultNames{
     "device_kill", "device_erase",    "device_old_memory", "device_pause",

@@ -12,6 +12,8 @@ DeviceFaultInjector::DeviceFaultInjector(World& world)
       is_faulty_(devices_.get_map().device_count) {
   devices_.on_restore = [this] { excuse_fences(); };
   world.scheduler.start_task(process_, "watch", [this] { watch_failovers(); });
+  if (devices_.is_mapped() && !world.configuration.has_deadlines())
+    world.scheduler.start_task(process_, "preempt", [this] { preempt_direct_loads(); });
   while (tasks_.size() < world.configuration.device_fault_count) {
     tasks_.push_back(&world.scheduler.start_task(process_, std::to_string(tasks_.size()),
                                                  [this] { run_random_fault(); }));
@@ -48,21 +50,39 @@ void DeviceFaultInjector::watch_failovers() {
   }
 }
 
+// A copy may then complete between a load and its validation.
+void DeviceFaultInjector::preempt_direct_loads() {
+  const auto is_load_during_copy = [&, site = get_schedule_site("direct_load")](
+                                       const Task& task, std::uint32_t, bool) {
+    return task.previous_site == site && is_copying();
+  };
+  for (int count = 0; count < 16; ++count) {
+    world_.policy.wait_for_step(is_load_during_copy, 1h, random_.draw_duration(300ms));
+    world_.scheduler.sleep_for(random_.draw_duration(30ms));
+  }
+}
+
+bool DeviceFaultInjector::is_copying() const {
+  return std::ranges::any_of(devices_.get_map().chains, [](const ReplicaChain& chain) {
+    return chain.tail.exists() && !chain.is_tail_complete;
+  });
+}
+
 void DeviceFaultInjector::run_random_fault() {
   const Configuration& configuration = world_.configuration;
   const DeviceFaultKind kind = configuration.device_faults.draw_kind(random_);
   const DeviceId id{static_cast<std::uint32_t>(random_.draw_below(is_faulty_.size()))};
   if (kind == DeviceFaultKind::old_memory) devices_.save_memory(id);
   world_.scheduler.sleep_for(random_.draw_duration(configuration.duration * 3 / 4));
+  // Only memory of the current term has a valid term word.
+  if (kind == DeviceFaultKind::old_memory && devices_.is_mapped() && random_.draw_percent(70)) {
+    devices_.save_memory(id);
+    world_.scheduler.sleep_for(random_.draw_duration(200ms));
+  }
   // A change is in flight for only a small part of the time, and a copy too.
   if (random_.draw_percent(30)) {
-    const auto is_copying = [](const ReplicaChain& chain) {
-      return chain.tail.exists() && !chain.is_tail_complete;
-    };
-    for (int attempt = 0; attempt < 500; ++attempt) {
-      if (std::ranges::any_of(devices_.get_map().chains, is_copying)) break;
+    for (int attempt = 0; attempt < 500 && !is_copying(); ++attempt)
       world_.scheduler.sleep_for(1ms);
-    }
   }
   world_.policy.wait_for_step(
       [](const Task&, std::uint32_t, bool is_sampled) { return is_sampled; }, 100ms);
@@ -105,6 +125,10 @@ void DeviceFaultInjector::inject_fault(DeviceFaultKind kind, DeviceId id, Durati
       break;
   }
   const bool loses_memory = kind != DeviceFaultKind::kill && devices_.is_expendable(id);
+  if (loses_memory && devices_.is_mapped() && random_.draw_percent(50)) {
+    RACKPOOL_COUNT_CASE("devices.reset_while_running");
+    return devices_.revert_memory(id);
+  }
   devices_.kill_device(id, /*is_silent=*/random_.draw_percent(50));
   if (loses_memory) devices_.revert_memory(id);
   world_.scheduler.sleep_for(duration);

@@ -14,6 +14,8 @@ class DeviceFaultInjector {
   void wait_for_healing();
 
  private:
+  void preempt_direct_loads();
+  [[nodiscard]] bool is_copying() const;
   void run_random_fault();
   void inject_fault(DeviceFaultKind kind, DeviceId id, Duration duration);
   void restart_all_devices(Duration duration);

@@ -21,6 +21,7 @@ void run_in_simulator(const Geometry& geometry, const ContractBackend::Body& bod
 }
 
 // Consecutive lines of control words belong to different shards.
+template <bool kIsMapped>
 void run_on_devices(const Geometry& geometry, const ContractBackend::Body& body) {
   Scheduler scheduler;
   Recorder recorder(scheduler, nullptr);
@@ -36,7 +37,7 @@ void run_on_devices(const Geometry& geometry, const ContractBackend::Body& body)
                  {geometry.get_segment_offset({}), geometry.get_end_offset(),
                   geometry.segment_shift + 3}},
       .chains = std::vector<ReplicaChain>(4)};
-  ShardedPool devices(scheduler, pool, recorder, map, {}, 4);
+  ShardedPool devices(scheduler, pool, recorder, map, {.is_mapped = kIsMapped}, 4);
   set_event_handler([&](std::string_view name, const EventArguments& arguments) {
     devices.get_checker().handle_event(name, arguments);
   });
@@ -59,8 +60,10 @@ void run_on_devices(const Geometry& geometry, const ContractBackend::Body& body)
 
 namespace rackpool {
 
-INSTANTIATE_TEST_SUITE_P(Simulator, FabricContract,
-                         testing::Values(ContractBackend{"simulator", simulation::run_in_simulator},
-                                         ContractBackend{"devices", simulation::run_on_devices}));
+INSTANTIATE_TEST_SUITE_P(
+    Simulator, FabricContract,
+    testing::Values(ContractBackend{"simulator", simulation::run_in_simulator},
+                    ContractBackend{"devices", simulation::run_on_devices<false>},
+                    ContractBackend{"mapped_devices", simulation::run_on_devices<true>}));
 
 }  // namespace rackpool

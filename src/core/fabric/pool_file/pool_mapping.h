@@ -1,13 +1,14 @@
 // A shared mapping of the pool file that can be replaced with anonymous zero pages.
 //
-// SIGBUS replaces the mapping that faulted, because the file was truncated or its disk has failed.
-// A replaced mapping reads as an unused port, so its owner finds itself detached.
+// SIGBUS does that too. A replaced mapping reads as an unused port, so its owner finds itself
+// detached.
 #pragma once
 
 #include <memory>
 
 #include "core/fabric/device.h"
 #include "core/fabric/link_faults.h"
+#include "core/fabric/pool_file/guarded_region.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/port_line.h"
 
@@ -23,10 +24,6 @@ class PoolMapping {
   [[nodiscard]] static Result<std::unique_ptr<PoolMapping>> create(const PoolFile& file,
                                                                    Access access);
 
-  PoolMapping(const PoolMapping&) = delete;
-  PoolMapping& operator=(const PoolMapping&) = delete;
-  ~PoolMapping();
-
   // The address of the file's first byte.
   [[nodiscard]] std::byte* get_file_memory() const { return memory_.data(); }
   [[nodiscard]] const Device& get_device() const { return device_; }
@@ -39,7 +36,7 @@ class PoolMapping {
   // Fails with `io_error` unless `is_intact`. It follows any access that must not be lost silently.
   [[nodiscard]] Status check_intact() const;
   // False in a child process of the one that created the mapping.
-  [[nodiscard]] bool is_in_this_process() const { return !origin_.is_inherited(); }
+  [[nodiscard]] bool is_in_this_process() const { return region_->is_in_this_process(); }
 
   // Changes every page that holds a part of the range, which precedes the address space. Returns
   // false if the kernel refuses.
@@ -52,18 +49,14 @@ class PoolMapping {
   void replace();
 
  private:
-  friend struct MappingRegistry;
-  PoolMapping(MutableBytes memory, const PoolFile& file);
+  PoolMapping(std::unique_ptr<GuardedRegion> region, MutableBytes memory, const PoolFile& file);
 
-  // Async-signal-safe.
-  void map_zero_pages();
-
+  std::unique_ptr<GuardedRegion> region_;
   MutableBytes memory_;
   std::uint64_t page_bytes_;
   std::uint64_t populated_bytes_;
   PoolFileLayout layout_;
   Device device_;
-  ProcessOrigin origin_;
   std::atomic<bool> is_replaced_{false};
 };
 

@@ -124,7 +124,10 @@ std::vector<std::byte> Replica::apply_record(const Request& request) noexcept {
     }
     record_count_ = record.number;
     RACKPOOL_EVENT(shard_records_committed, to_integer(shard_), term_, record_count_);
-    if (has_contents_ && read_term_.load() == 0) read_term_.store(term_);
+    if (has_contents_ && read_term_.load() == 0) {
+      read_term_.store(term_);
+      publish_term();
+    }
   }
   acknowledgement.applied_count = record_count_;
   acknowledgement.has_gap = record.number > record_count_ + 1 ? 1 : 0;
@@ -170,6 +173,7 @@ void Replica::handle_tick() {
   memory_->handle_tick();
   if (head_term_.load() != 0) ++tick_count_;
   if (stream_) stream_->handle_tick();
+  if (RACKPOOL_MUTANT(publish_term_after_serving)) publish_term(/*is_tick=*/true);
 }
 
 std::optional<ReplicaStatus> Replica::get_status() {
@@ -182,9 +186,19 @@ std::optional<ReplicaStatus> Replica::get_status() {
   return ReplicaStatus{shard_, id_, term_, is_copy_complete};
 }
 
+void Replica::publish_term(bool is_tick) {
+  if (has_ended_ ? RACKPOOL_MUTANT(release_memory_with_term_word)
+                 : RACKPOOL_MUTANT(publish_term_after_serving) && !is_tick) {
+    return;
+  }
+  const std::uint64_t read_term = read_term_.load();
+  memory_->publisher.publish_term(id_, std::max(head_term_.load(), read_term), read_term != 0);
+}
+
 void Replica::leave_term() {
   head_term_.store(0);
   read_term_.store(0);
+  publish_term();
   is_tail_ = has_unsent_copy_parts_ = false;
   copy_records_.clear();
   if (stream_) stream_->refuse_waiting_requests();
@@ -192,8 +206,8 @@ void Replica::leave_term() {
 }
 
 void Replica::end_replica() {
-  leave_term();
   has_ended_ = true;
+  leave_term();
 }
 
 bool Replica::adopt_chain(const ReplicaChain& chain) noexcept {
@@ -218,10 +232,9 @@ bool Replica::adopt_chain(const ReplicaChain& chain) noexcept {
   is_tail_ = !is_head;
   if (is_tail_) return true;
   head_term_.store(term_);
-  if (!chain.tail.exists()) {
-    read_term_.store(term_);
-    return true;
-  }
+  if (!chain.tail.exists()) read_term_.store(term_);
+  publish_term();
+  if (!chain.tail.exists()) return true;
   stream_.emplace(transport_, chain.tail.device,
                   RequestHeader{RequestType::replicate, 0, shard_, pool_id_, term_});
   state_.begin_copy();

@@ -55,6 +55,8 @@ class Replica {
   // Sends the record to the tail, if there is one. Returns false if the replica has ended instead.
   bool finish_record(std::optional<DeferredResponse> response = std::nullopt);
   void continue_copy();
+  // Follows each change of `head_term_` or `read_term_`, for rules 3 and 5 of direct_reader.h.
+  void publish_term(bool is_tick = false);
   void leave_term();
   void end_replica();
 

@@ -17,6 +17,7 @@
 
 #include "core/base/runtime.h"
 #include "core/fabric/shard/messages.h"
+#include "core/fabric/shard/term_word.h"
 
 namespace rackpool::shard {
 
@@ -36,9 +37,12 @@ class ReplicaMemory {
     return true;
   }
   // Checked after each read.
-  [[nodiscard]] virtual bool is_intact() const { return true; }
+  [[nodiscard]] virtual bool is_intact() const { return publisher.has_initial_reset_count(); }
   // Called every kTickInterval, and never during `record_progress`.
   virtual void handle_tick() {}
+
+  // Set before the first store, if nodes map the memory.
+  TermPublisher publisher;
 };
 
 enum class ReplicaOrigin : std::uint8_t {

@@ -101,9 +101,7 @@ FaultState ShardState::load_faults(Incarnation issuer) const {
 bool ShardState::is_attached(Incarnation issuer) const {
   if (issuer == Incarnation::none) return true;
   if (!device_.has_port(issuer)) return false;
-  const PortWord port = device_.load_port(get_node_id(issuer));
-  if (port.incarnation == issuer) return port.state == PortState::attached;
-  return shard_ != kRootShard && port.incarnation < issuer;
+  return is_attached_in_shard(device_.load_port(get_node_id(issuer)), issuer, shard_);
 }
 
 bool ShardState::has_revoked(Incarnation incarnation) const {

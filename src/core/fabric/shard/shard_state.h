@@ -33,6 +33,13 @@ struct Request {
 [[nodiscard]] std::vector<std::byte> make_response(ResponseStatus status, Bytes body = {});
 [[nodiscard]] std::vector<std::byte> make_failure_response(const Error& error);
 
+// `port` is the word of `issuer`'s port in `shard`.
+[[nodiscard]] inline bool is_attached_in_shard(const PortWord& port, Incarnation issuer,
+                                               ShardId shard) {
+  if (port.incarnation == issuer) return port.state == PortState::attached;
+  return shard != kRootShard && port.incarnation < issuer;
+}
+
 // Returns for how long the incarnation on a port has sent no change.
 using SilenceMeter = std::function<Duration(NodeId)>;
 

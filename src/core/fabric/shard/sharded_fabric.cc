@@ -2,7 +2,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/running_time.h"
-#include "core/fabric/shard/sharded_link.h"
+#include "core/fabric/shard/direct_link.h"
 
 namespace rackpool::shard {
 namespace {
@@ -12,10 +12,11 @@ constexpr Duration kMapPollInterval = std::chrono::milliseconds(10);
 class ShardedFabric final : public EmulatedFabric {
  public:
   ShardedFabric(Runtime& runtime, ChannelFactory create_channel, const ShardMap& map,
-                Duration timeout)
+                Duration timeout, std::unique_ptr<MemberMapper> mapper)
       : runtime_(runtime),
         create_channel_(std::move(create_channel)),
         maps_(std::make_shared<MapCache>(map)),
+        reader_(mapper ? std::make_shared<DirectReader>(maps_, std::move(mapper)) : nullptr),
         timeout_(timeout) {}
 
   [[nodiscard]] const Geometry& get_geometry() const override {
@@ -40,12 +41,18 @@ class ShardedFabric final : public EmulatedFabric {
 
  private:
   std::unique_ptr<ShardedLink> create_link(std::uint64_t node_count) {
+    if (reader_) {
+      return std::make_unique<DirectLink>(reader_, runtime_, maps_, create_channel_(node_count),
+                                          timeout_);
+    }
     return std::make_unique<ShardedLink>(runtime_, maps_, create_channel_(node_count), timeout_);
   }
 
   Runtime& runtime_;
   ChannelFactory create_channel_;
   std::shared_ptr<MapCache> maps_;
+  // Null unless the node maps the devices.
+  std::shared_ptr<DirectReader> reader_;
   Duration timeout_;
 };
 
@@ -83,7 +90,8 @@ Result<ShardMap> fetch_map(Runtime& runtime, Channel& channel, std::uint32_t dev
 }  // namespace
 
 Result<std::shared_ptr<Fabric>> open_sharded_fabric(Runtime& runtime, ChannelFactory create_channel,
-                                                    std::uint32_t device_count, Duration timeout) {
+                                                    std::uint32_t device_count, Duration timeout,
+                                                    const MapperFactory& create_mapper) {
   const std::unique_ptr<Channel> channel = create_channel(1);
   const Result<ShardMap> map = fetch_map(runtime, *channel, device_count, timeout);
   channel->close();
@@ -94,7 +102,9 @@ Result<std::shared_ptr<Fabric>> open_sharded_fabric(Runtime& runtime, ChannelFac
                       concatenate("the pool has ", map->device_count,
                                   " devices, but its address lists ", device_count));
   }
-  return std::make_shared<ShardedFabric>(runtime, std::move(create_channel), *map, timeout);
+  RACKPOOL_ASSIGN(mapper, create_mapper ? create_mapper(*map) : nullptr);
+  return std::make_shared<ShardedFabric>(runtime, std::move(create_channel), *map, timeout,
+                                         std::move(mapper));
 }
 
 }  // namespace rackpool::shard

@@ -10,7 +10,7 @@
 
 namespace rackpool::shard {
 
-class ShardedLink final : public Link {
+class ShardedLink : public Link {
  public:
   // Creates an inspection link, whose calls fail after `timeout`.
   ShardedLink(Runtime& runtime, std::shared_ptr<MapCache> maps, std::unique_ptr<Channel> channel,

@@ -270,7 +270,8 @@ class DeviceChannel final : public shard::Channel {
 }  // namespace
 
 Result<std::shared_ptr<Fabric>> open_device_fabric(
-    const std::vector<std::string>& addresses, const std::filesystem::path& credentials_directory) {
+    const std::vector<std::string>& addresses, const std::filesystem::path& credentials_directory,
+    const shard::MapperFactory& create_mapper) {
   RACKPOOL_ASSIGN(context, create_tls_context(credentials_directory, TlsRole::node));
   const auto directory = std::make_shared<DeviceDirectory>();
   directory->context.reset(context.release());
@@ -285,7 +286,7 @@ Result<std::shared_ptr<Fabric>> open_device_fabric(
       [directory](std::uint64_t node_count) {
         return std::make_unique<DeviceChannel>(directory, node_count);
       },
-      addresses.size());
+      addresses.size(), std::chrono::seconds(5), create_mapper);
   if (fabric || !directory->was_access_denied.load()) return fabric;
   return make_error(ErrorCode::access_denied,
                     "TLS with the pool's devices failed; both sides need credentials from the same "
