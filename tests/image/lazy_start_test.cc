@@ -409,6 +409,19 @@ TEST_F(RebuiltLayerTest, PullDownloadsAFifthAndProvesNothingForAnotherTenant) {
   EXPECT_EQ(registry_.take_layer_bytes(), second_.blob.size());
 }
 
+TEST_F(RebuiltLayerTest, ProgressCountsTheIndexAndTheChangedPages) {
+  start_rack(1);
+  ASSERT_THAT(mount_image(0, registry_.push_image("app", {first_})), IsOk());
+  PullRequest request{"a", push_indexed_image("app", {second_})};
+  std::vector<LayerProgress> progress;
+  request.on_progress = [&](auto layers) { progress.assign(layers.begin(), layers.end()); };
+  const std::uint64_t earlier_bytes = client_.get_counters().blob_bytes;
+  ASSERT_THAT(get_store().pull(request), IsOk());
+  ASSERT_EQ(get_store().get_counters().fills.rebuilt_layer_count, 1);
+  EXPECT_EQ(progress.at(0).fetched_bytes, client_.get_counters().blob_bytes - earlier_bytes);
+  EXPECT_EQ(progress.at(0).state, LayerState::loaded);
+}
+
 // No page is missing, so the rebuild reads nothing of the blob that would reveal them.
 TEST_F(RebuiltLayerTest, WrongCheckpointsAreReplacedAtTheFirstRefetch) {
   start_rack(1);

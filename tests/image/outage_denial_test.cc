@@ -113,5 +113,63 @@ TEST_F(OutageDenialTest, DenialOfARefetchEndsTheGrace) {
   EXPECT_THAT(pull_during_outage(), FailsWith(ErrorCode::io_error));
 }
 
+// The registry accepts only the latest token.
+class RefusedTokenTest : public OutageDenialTest {
+ protected:
+  // Loses the layer's pages, and reads them with a cached token that the registry refuses. The next
+  // `failure_count` requests then get status 503: those for a token, or with `is_token_issued`
+  // those with the new token.
+  Status refetch_with_refused_token(int failure_count, bool is_token_issued) {
+    set_hook(make_bearer_hook("old"));
+    const Chain chain = mount_image(0, reference_, "a", keychain_).value();
+    EXPECT_THAT(pull_during_outage(), IsOk());
+    Session session = nodes_[0].open_session().value();
+    for (const Digest& digest : list_content_pages())
+      std::ignore = page_cache::erase_page(session, make_content_key(digest));
+    set_hook([=, hook = make_bearer_hook("new")](const MockRequest& request) mutable {
+      const bool may_fail = is_token_issued ? request.get_header("authorization") == "Bearer new"
+                                            : request.target.starts_with("/token");
+      if (may_fail && failure_count > 0) return --failure_count, std::optional(MockResponse{503});
+      return hook(request);
+    });
+    Status status = verify_files(chain, layer_);
+    set_hook(make_bearer_hook("new"));
+    EXPECT_THAT(verify_files(chain, layer_), IsOk());
+    return status;
+  }
+
+  Hook make_bearer_hook(const std::string& token) {
+    return [this, token](MockRequest request) -> std::optional<MockResponse> {
+      if (request.target.starts_with("/token"))
+        return MockResponse{200, R"({"token":")" + token + "\"}"};
+      if (request.get_header("authorization") != "Bearer " + token) {
+        return MockResponse{
+            401,
+            "",
+            {"WWW-Authenticate: Bearer realm=\"http://" + server_.get_host() + "/token\""}};
+      }
+      request.headers["authorization"] = "Basic dXNlcjp3b3Jk";  // user:word
+      return registry_.handle_request(request);
+    };
+  }
+};
+
+// A request has two attempts, each of which asks for a token with two methods. The refetch repeats
+// a request that has failed.
+TEST_F(RefusedTokenTest, OutageOfTheTokenServerEndsTheGrace) {
+  EXPECT_THAT(refetch_with_refused_token(4, /*is_token_issued=*/false), IsOk());
+  EXPECT_THAT(pull_during_outage(), FailsWith(ErrorCode::io_error));
+}
+
+TEST_F(RefusedTokenTest, OutageOfTheRequestWithTheNewTokenEndsTheGrace) {
+  EXPECT_THAT(refetch_with_refused_token(2, /*is_token_issued=*/true), IsOk());
+  EXPECT_THAT(pull_during_outage(), FailsWith(ErrorCode::io_error));
+}
+
+TEST_F(RefusedTokenTest, SuccessOfTheNextAttemptKeepsTheGrace) {
+  EXPECT_THAT(refetch_with_refused_token(2, /*is_token_issued=*/false), IsOk());
+  EXPECT_THAT(pull_during_outage(), IsOk());
+}
+
 }  // namespace
 }  // namespace rackpool::image::testing

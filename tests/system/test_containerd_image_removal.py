@@ -150,9 +150,10 @@ def test_removed_image_that_another_tenant_pulls_again_grants_no_new_container(c
     assert is_secret_stored(rack, "bob")
 
 
-@pytest.mark.parametrize("version, restarts_node", [("1.6", False), ("2", True)])
+@pytest.mark.parametrize("version, restarts_node, uses_proxy", [
+    ("1.6", False, True), ("2", True, True), ("1.7", True, False)])
 def test_removal_ends_access_although_another_tenant_pulls_before_the_next_comparison(
-        cluster, version, restarts_node):
+        cluster, version, restarts_node, uses_proxy):
     rack = cluster.start_rack(nodes=1)
     containerd, registry = cluster.start_containerd(0, version=version), cluster.registry
     cluster.permissions["bob"].append("private")
@@ -166,9 +167,11 @@ def test_removal_ends_access_although_another_tenant_pulls_before_the_next_compa
     # CRI forgets each name when it handles the event of its removal.
     wait_until(lambda: len(
         containerd.images.call_method("ListImages", "Empty", "IdList").items) == 1)
-    pull_as(containerd, "bob", reference)
+    containerd.pull_image(reference, uses_proxy, "team-bob", username="bob", password=USERS["bob"])
     if restarts_node:
         restart_node_and_reconnect(rack, containerd)
+    if not uses_proxy:
+        pull_as(containerd, "bob", reference)
     assert "not authorised" in expect_rpc_error(None, containerd.start_container, pod, image_id,
                                                 SLEEP)
     assert containerd.run_container(containerd.run_pod("team-bob"), image_id,

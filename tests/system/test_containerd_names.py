@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 
-from containerd_driver import CALL_TIMEOUT_S, VERSIONS
+from containerd_driver import CALL_TIMEOUT_S, VERSIONS, Containerd
 from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, SLEEP, expect_rpc_error, pull_as, restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, compute_digest
@@ -237,3 +237,20 @@ def test_tag_moves_after_other_names_of_its_old_image_were_removed(cluster, remo
     cluster.registry.push_image("app:v1", build_named_image("new", uid=2000))
     image_id = containerd.pull_image(reference, True, "team")
     assert get_id_and_uid(containerd, reference) == (image_id, 2000)
+
+
+@pytest.mark.parametrize("uses_rackpool", [True, False])
+def test_stalled_kubelet_gets_the_user_of_a_moved_tag_as_with_containerd_alone(cluster,
+                                                                               uses_rackpool):
+    if uses_rackpool:
+        cluster.start_rack(nodes=1)
+        containerd = cluster.start_containerd(0)
+    else:
+        containerd = Containerd(cluster.directory / "c0", cluster.sandbox_image)
+        cluster.containerds.append(containerd)
+    reference = cluster.registry.push_image("bob:v1", build_named_image("old", uid=1000))
+    pull_as(containerd, "bob", reference)
+    # The kubelet stalls between this pod's PullImage and ImageStatus, while another pod pulls.
+    cluster.registry.push_image("bob:v1", build_named_image("new", uid=2000))
+    new_id = pull_as(containerd, "bob", reference)
+    assert get_id_and_uid(containerd, reference) == (new_id, 2000)

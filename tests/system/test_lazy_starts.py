@@ -3,6 +3,8 @@
 import gzip
 import json
 import signal
+import subprocess
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -160,6 +162,22 @@ def test_container_that_was_created_on_a_rejected_claim_does_not_start(cluster, 
         assert containerd.run_container(pod, image_id, HASH_OTHER) == OTHER_OUTPUT
         images.replace_layer()
         assert "is rejected" in start.result()
+
+
+@pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True,
+                   reason="containerd reports no pull that finds all its snapshots.")
+def test_rejected_claim_leaves_the_real_image_usable_without_the_proxy(cluster, images):
+    reference, containerd = images.push_image("bob"), cluster.start_containerd(0, version="2")
+    images.hide_layer()
+    pull_as(containerd, "bob", reference)
+    images.replace_layer()
+    wait_until(lambda: get_index_count(cluster.rack, "rejected") == 1, TIMEOUT_S)
+    real_layer = build_layer(gzip.decompress(DATA_LAYER.blob), "none")
+    real_reference = cluster.registry.push_image("app:v1", build_image([BASE_LAYER, real_layer]))
+    containerd.pull_image(real_reference)
+    assert containerd.run_ctr("run", "--rm", "--snapshotter", "rackpool", "--runc-root",
+                              str(containerd.directory / "runc"), real_reference,
+                              uuid.uuid4().hex[:16], *HASH_OTHER) == OTHER_OUTPUT
 
 
 def test_image_volume_waits_for_the_verification(cluster, images):

@@ -134,6 +134,21 @@ def test_denial_outlasts_a_partition_and_a_restart_of_its_node(start_rack, regis
     wait_until(lambda: try_pull(rack, digest) == 1)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="The node cannot tell whether a denial has followed its pull.")
+def test_pull_on_a_node_without_the_pool_gives_grace_after_the_rejoin(start_rack, registry):
+    rack, digest = start_rack(), registry.push_image("app", "1", [{"file": b""}])[1]
+    # Another tenant brings the layer into the pool.
+    rack.run_command("pull", digest, tenant="other")
+    rack.inject_fault("cut", 1)
+    wait_until(lambda: rack.get_metrics(1)["rackpool_node_degraded"] == 1)
+    rack.run_command("pull", digest, node=1)
+    rack.inject_fault("heal", 1)
+    wait_until(lambda: rack.get_metrics(1)["rackpool_node_degraded"] == 0)
+    registry.status = 503
+    assert try_pull(rack, digest, node=1) == 0
+
+
 def test_tag_keeps_its_last_digest_only_with_the_setting(start_rack, registry):
     rack = start_rack("outage_uses_last_tag = true\n")
     for contents in (b"1", b"2"):

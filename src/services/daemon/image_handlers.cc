@@ -22,7 +22,7 @@ Message summarise_progress(std::span<const image::LayerProgress> layers) {
     const bool is_done =
         layer.state == image::LayerState::loaded || layer.state == image::LayerState::cached;
     total_bytes += layer.total_bytes;
-    done_bytes += is_done ? layer.total_bytes : layer.fetched_bytes;
+    done_bytes += is_done ? layer.total_bytes : std::min(layer.fetched_bytes, layer.total_bytes);
     fetched_bytes += layer.fetched_bytes;
     done_count += is_done ? 1 : 0;
   }

@@ -51,6 +51,22 @@ struct Puller::PullReport {
                        is_lazy ? ", and left the rest to a fill" : "");
   }
 
+  // The bytes of `index_downloads` count towards the first rebuilt layer, or else the first layer.
+  void set_layers(std::span<const LayerProgress> provided_layers) {
+    layers.assign(provided_layers.begin(), provided_layers.end());
+    const auto is_rebuilt = [&](const LayerProgress& layer) {
+      return index_downloads.rebuilt_blobs.contains(layer.digest);
+    };
+    for (LayerProgress& layer : layers) {
+      if (is_rebuilt(layer)) layer.state = LayerState::loaded;
+    }
+    if (layers.empty()) return;
+    const auto rebuilt = std::ranges::find_if(layers, is_rebuilt);
+    (rebuilt == layers.end() ? layers.front() : *rebuilt).fetched_bytes +=
+        index_downloads.fetched_bytes;
+  }
+
+  IndexDownloads index_downloads;
   std::vector<std::pair<std::string_view, TimePoint>> phases;
   std::vector<LayerProgress> layers;
   bool is_lazy = false;
@@ -146,8 +162,8 @@ Result<std::optional<Image>> Puller::load_image(const PullRequest& request, Imag
     report_ignored_index(context_, record, error.describe());
     return std::nullopt;
   };
-  const auto plan =
-      fills_.plan_layers(record, request.is_for_start, may_be_provisional, stop_token);
+  const auto plan = fills_.plan_layers(record, request.is_for_start, may_be_provisional,
+                                       report.index_downloads, stop_token);
   if (!plan && may_be_provisional) return ignore_index(plan.error());
   RACKPOOL_TRY(plan);
   RACKPOOL_ASSIGN(provided, provide_layers(request, record, stop_token, report));
@@ -210,8 +226,8 @@ Result<ProvidedLayers> Puller::provide_layers(const PullRequest& request, const 
                                               const std::stop_token& stop_token,
                                               PullReport& report) {
   const auto report_progress = [&](std::span<const LayerProgress> layers) {
-    report.layers.assign(layers.begin(), layers.end());
-    if (request.on_progress) request.on_progress(layers);
+    report.set_layers(layers);
+    if (request.on_progress) request.on_progress(report.layers);
   };
   const std::string key =
       make_name("layers", {record.tenant, record.reference.repository.to_string(),

@@ -561,10 +561,13 @@ Status Client::stream_blob(const Repository& repository, const Keychain& keychai
   std::atomic<bool> is_part_denied{false};
   const auto fetch_once = [&](const Endpoint& endpoint, BlobDownload& download,
                               const std::stop_token& part_stop_token) {
-    Attempt<void> result = state_->endpoint_client.attempt_request(
-        endpoint,
-        {repository, keychain, "blobs/" + blob.digest.to_string(), download, part_stop_token});
-    if (!result && is_registry_denial(endpoint, result.error())) is_part_denied = true;
+    EndpointSelection part_selection;
+    RepositoryRequest request{repository, keychain, "blobs/" + blob.digest.to_string(), download,
+                              part_stop_token};
+    request.selection = &part_selection;
+    Attempt<void> result = state_->endpoint_client.attempt_request(endpoint, request);
+    if (part_selection.is_denied || (!result && is_registry_denial(endpoint, result.error())))
+      is_part_denied = true;
     return result;
   };
   Status status = state_->parallel_downloader.stream_blob(

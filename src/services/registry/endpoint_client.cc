@@ -132,6 +132,15 @@ void add_configured_headers(const Endpoint& endpoint, HttpRequest& request) {
   }
 }
 
+// For an attempt that has ended before `endpoint` could revise its refusal of a cached token. The
+// failure stays retryable, since the token may have expired. It counts only if the call fails.
+void record_unrevised_refusal(const Endpoint& endpoint, const RepositoryRequest& request) {
+  if (request.selection) request.selection->is_denied |= !endpoint.is_mirror;
+  if (!request.answers) return;
+  request.answers->has_other_failure = true;
+  request.answers->is_denied |= !endpoint.is_mirror;
+}
+
 Digest compute_redirect_key(const std::string& registry, const std::string& target,
                             const Credentials& credentials) {
   return AuthorizationCache::compute_key(registry + " " + normalize_registry(target), credentials);
@@ -245,6 +254,8 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
   // Whether the endpoint has refused a password or a new token. An outage of a later request must
   // not hide that. A cached token may merely have expired.
   bool is_denied = false;
+  // Whether it has refused any authorization, cached or new.
+  bool has_refused = false;
   for (int authentication_count = 0;;) {
     if (challenge) {
       auto answer =
@@ -255,6 +266,7 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
       } else if (!answer) {
         authorizations_.mark_challenge_stale(cache_key);
       }
+      if (!answer && has_refused) record_unrevised_refusal(endpoint, request);
       // Storage may refuse an expired URL with a challenge that nobody can answer.
       if (!answer && refusal && (!is_endpoint || (is_denied && answer.error().is_server_down)))
         return std::move(*refusal);
@@ -268,6 +280,8 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
                                         request.stop_token));
     if (!is_refusal(reply.outcome.response.status)) {
       const long status = reply.outcome.response.status;
+      if (has_refused && (status == 0 || status == 408 || status == 429 || status >= 500))
+        record_unrevised_refusal(endpoint, request);
       if (is_denied && refusal && (status == 0 || status >= 500) &&
           reply.outcome.failure != TransportFailure::cancelled) {
         return std::move(*refusal);
@@ -289,6 +303,7 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
     // A Bearer challenge to a cached password only announces another scheme.
     const bool is_password_refused = authorization && authorization->challenge.scheme == "basic" &&
                                      !(challenge && challenge->scheme == "bearer");
+    has_refused |= is_endpoint && authorization;
     is_denied |= is_endpoint && (is_new_token || is_password_refused);
     if (challenge)
       challenge->max_scope = std::min(http_request.max_scope, reply.outcome.peer_scope);

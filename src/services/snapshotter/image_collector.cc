@@ -84,7 +84,12 @@ void ImageCollector::release_unused_images(const std::stop_token& stop_token) {
   for (const image::RecordPointer& record : records) {
     if (std::ranges::count(unused_records, record) != 0) continue;
     kept_images.emplace(record->tenant, record->manifest_digest);
-    if (!is_in_use(*record)) puller_.mark_image_removed(*record);
+    if (is_in_use(*record)) {
+      // The next comparison repeats it after an error.
+      std::ignore = puller_.confirm_pulls(*record);
+    } else {
+      puller_.mark_image_removed(*record);
+    }
   }
   for (const image::RecordPointer& record : unused_records) {
     const TenantImage image(record->tenant, record->manifest_digest);

@@ -165,7 +165,7 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
 
   RACKPOOL_ASSIGN(image_id, refuse_on_error(registry::ContentDigest::parse(response.image_ref())));
   RACKPOOL_ASSIGN(selected_pull, verify_selected_manifest(context, pull, credentials, image_id));
-  RACKPOOL_TRY(puller_.mark_replaced_images(*selected_pull, context));
+  RACKPOOL_TRY(puller_.confirm_pull(*selected_pull, context));
   if (selected_pull != pull && !pod_namespace.empty()) puller_.prepare_start(*selected_pull);
   RACKPOOL_TRY(tagger_.publish_name(context, name, digest, response.image_ref()));
   return response;

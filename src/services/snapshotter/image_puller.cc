@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
@@ -20,7 +21,8 @@ constexpr Duration kRetentionTime = std::chrono::minutes(1);
 constexpr Duration kCancellationPollInterval = std::chrono::milliseconds(100);
 // A pull that holds containerd's snapshot lock may do so for this long before the lock is probed.
 constexpr std::chrono::seconds kLockProbeDelay{1};
-// The ImageLease::holder_data of `mark_image_removed`.
+// The ImageLease::holder_data of `mark_image_removed`. Any other is that of `store_pull_time`, in
+// nanoseconds, or is empty.
 constexpr const char* kRemovedMark = "removed";
 
 // A namespace must not direct requests at this machine's services or at a cloud's metadata service.
@@ -50,6 +52,25 @@ Status check_image_fits(const image::Image& image, const Backend& backend) {
       concatenate(image.reference.to_string(), " has ", image.size_bytes,
                   " bytes; the pool has capacity for ", capacity_bytes, " and refused ",
                   image.uncached_page_count, " of its ", image.page_count, " pages"));
+}
+
+std::optional<image::ImageLease> find_lease(const Backend& backend, const image::LeaseKey& key) {
+  const auto leases = backend.store->get_leases().find_leases(key);
+  const auto lease = std::ranges::find(leases, key, &image::ImageLease::key);
+  return lease == leases.end() ? std::nullopt : std::optional(*lease);
+}
+
+image::LeaseKey make_lease_key(const Pull& pull) {
+  return {pull.tenant.name, pull.image->chain_id, pull.reference.to_string(),
+          pull.image->manifest_digest, image::Owner::snapshotter};
+}
+
+std::optional<WallTime> parse_pull_time(const std::string& holder_data) {
+  std::int64_t time_ns = 0;
+  if (std::from_chars(holder_data.data(), holder_data.data() + holder_data.size(), time_ns).ec !=
+      std::errc())
+    return std::nullopt;
+  return WallTime(std::chrono::nanoseconds(time_ns));
 }
 
 }  // namespace
@@ -85,6 +106,11 @@ std::shared_ptr<const Pull> ImagePuller::pull_image(const Tenant& tenant,
   pull->image = catch_exceptions(
       [&] { return pull_into_store(*pull, credentials, running_pull.get_stop_token()); });
   const std::lock_guard lock(mutex_);
+  if (const auto lease = pull->image ? find_lease(backend_, make_lease_key(*pull)) : std::nullopt;
+      lease && lease->holder_data == kRemovedMark) {
+    if (const Status status = backend_.store->get_leases().write_lease({lease->key}); !status)
+      pull->image = tl::unexpected(status.error());
+  }
   FinishedPull& finished = finished_pulls_.emplace_front(FinishedPull{pull});
   if (!pull->image) return pull;
   auto& history = histories_[finished.image.emplace(tenant.name, pull->image->manifest_digest)];
@@ -219,48 +245,51 @@ bool ImagePuller::has_recent_pull(const TenantImage& image) const {
 
 void ImagePuller::mark_image_removed(const image::ImageRecord& record) {
   const std::lock_guard lock(mutex_);
-  if (!has_recent_pull({record.tenant, record.manifest_digest})) write_removed_mark(record);
-}
-
-RpcResult<void> ImagePuller::mark_replaced_images(const Pull& pull,
-                                                  const grpc::ServerContext& context) {
-  auto records =
-      backend_.store->find_leased_images(pull.image->chain_id, image::Owner::snapshotter);
-  std::erase_if(records, [&](const image::RecordPointer& record) {
-    return record->tenant == pull.tenant.name || record->config_digest != pull.image->config_digest;
-  });
-  if (records.empty()) return {};
-  RACKPOOL_ASSIGN(creation_time, containerd_.get_creation_time(context, pull.image->config_digest));
-  for (const image::RecordPointer& record : records) {
-    const std::lock_guard lock(mutex_);
-    // A running pull may have renewed the authorisation. A pull without a pod may belong to another
-    // namespace of containerd.
-    if (!running_pulls_.contains(record->tenant) && !record->retained_credentials &&
-        is_after_last_pull(*record, creation_time))
-      write_removed_mark(*record);
-  }
-  return {};
-}
-
-void ImagePuller::write_removed_mark(const image::ImageRecord& record) {
-  // The next collection repeats it after an error. A pull writes the lease without the mark.
+  if (has_recent_pull({record.tenant, record.manifest_digest})) return;
+  // The next collection repeats it after an error.
   std::ignore = backend_.store->get_leases().write_lease(
       {.key = record.make_lease_key(image::Owner::snapshotter), .holder_data = kRemovedMark});
 }
 
-bool ImagePuller::is_image_removed(const image::ImageRecord& record, WallTime creation_time) {
-  const auto leases = backend_.store->get_leases().find_leases(record.make_lease_key());
-  if (std::ranges::count(leases, kRemovedMark, &image::ImageLease::holder_data) != 0) return true;
-  const std::lock_guard lock(mutex_);
-  return is_after_last_pull(record, creation_time);
+RpcResult<void> ImagePuller::confirm_pull(const Pull& pull, const grpc::ServerContext& context) {
+  RACKPOOL_ASSIGN(creation_time, containerd_.get_creation_time(context, pull.image->config_digest));
+  return to_rpc_result(store_pull_time(make_lease_key(pull), creation_time));
 }
 
-bool ImagePuller::is_after_last_pull(const image::ImageRecord& record,
-                                     WallTime creation_time) const {
-  // After the clock has been set back, the order is unknown.
-  if (creation_time > std::chrono::system_clock::now()) return false;
+Status ImagePuller::confirm_pulls(const image::ImageRecord& record) {
+  std::unique_lock lock(mutex_);
   const auto entry = histories_.find({record.tenant, record.manifest_digest});
-  if (entry == histories_.end()) return creation_time > start_time_;
+  const auto history = entry == histories_.end() ? nullptr : entry->second;
+  lock.unlock();
+  const image::LeaseKey key = record.make_lease_key(image::Owner::snapshotter);
+  if (history)
+    return history->existing_count == 0 ? store_pull_time(key, history->end_time) : Status{};
+  const auto lease = find_lease(backend_, key);
+  return lease && lease->holder_data.empty() ? store_pull_time(key, start_time_) : Status{};
+}
+
+Status ImagePuller::store_pull_time(const image::LeaseKey& key, WallTime time) {
+  std::unique_lock lock(mutex_);
+  auto lease = find_lease(backend_, key);
+  if (!lease || lease->holder_data == kRemovedMark || parse_pull_time(lease->holder_data) >= time)
+    return {};
+  lease->holder_data = std::to_string(std::chrono::nanoseconds(time.time_since_epoch()).count());
+  RACKPOOL_TRY(backend_.store->get_leases().write_lease(std::move(*lease)));
+  lock.unlock();
+  return backend_.store->sync_records();
+}
+
+bool ImagePuller::is_image_removed(const image::ImageRecord& record, WallTime creation_time) {
+  const auto lease = find_lease(backend_, record.make_lease_key(image::Owner::snapshotter));
+  const std::string holder_data = lease ? lease->holder_data : "";
+  if (holder_data == kRemovedMark) return true;
+  const std::optional<WallTime> stored_time = parse_pull_time(holder_data);
+  // After the clock has been set back, the order is unknown.
+  if (stored_time >= creation_time || creation_time > std::chrono::system_clock::now())
+    return false;
+  const std::lock_guard lock(mutex_);
+  const auto entry = histories_.find({record.tenant, record.manifest_digest});
+  if (entry == histories_.end()) return stored_time || creation_time > start_time_;
   return entry->second->existing_count == 0 && creation_time > entry->second->end_time.load();
 }
 

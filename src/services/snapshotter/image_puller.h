@@ -112,10 +112,11 @@ class ImagePuller {
   // `creation_time`, after the end of the tenant's last pull. It has then removed the tenant's
   // copy, and another client has brought the image back before a collection could notice.
   [[nodiscard]] bool is_image_removed(const image::ImageRecord& record, WallTime creation_time);
-  // Follows containerd's part of a successful `pull`. It stores the mark for each tenant whose copy
-  // that pull has replaced, because the end of a tenant's last pull is lost in a restart.
-  [[nodiscard]] RpcResult<void> mark_replaced_images(const Pull& pull,
-                                                     const grpc::ServerContext& context);
+  // These two store that time, so that a restart keeps it. The first follows containerd's part of
+  // a successful `pull`, and writes only once for each copy. The second covers the pulls that have
+  // bypassed the proxy.
+  [[nodiscard]] RpcResult<void> confirm_pull(const Pull& pull, const grpc::ServerContext& context);
+  [[nodiscard]] Status confirm_pulls(const image::ImageRecord& record);
 
  private:
   struct FinishedPull {
@@ -139,10 +140,9 @@ class ImagePuller {
   void stop_blocking_pulls();
   std::shared_ptr<const Pull> find_pull(const registry::Digest& chain_id,
                                         const std::optional<registry::Reference>& reference);
-  // The callers of these four hold `mutex_`.
-  [[nodiscard]] bool is_after_last_pull(const image::ImageRecord& record,
-                                        WallTime creation_time) const;
-  void write_removed_mark(const image::ImageRecord& record);
+  // Records in the lease `key` that its tenant has pulled any copy that was created up to `time`.
+  [[nodiscard]] Status store_pull_time(const image::LeaseKey& key, WallTime time);
+  // The callers of these two hold `mutex_`.
   [[nodiscard]] bool has_recent_pull(const TenantImage& image) const;
   void erase_expired_pulls();
 

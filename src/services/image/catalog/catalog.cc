@@ -174,10 +174,13 @@ Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
   } else if (has_moved) {
     expire_earlier_tags(record, transaction);
   }
-  transaction.leases.written_leases.push_back(
-      {lease_key,
-       is_superseded && record.owner == Owner::tag ? ImageLease::kExpired : ImageLease::kNoExpiry});
   const bool has_new_owner = std::ranges::count(list_owners(record), record.owner) == 0;
+  // Only the lease of a tag expires. Any other keeps its `holder_data`.
+  if (has_new_owner || record.owner == Owner::tag) {
+    const bool is_expired = is_superseded && record.owner == Owner::tag;
+    transaction.leases.written_leases.push_back(
+        {lease_key, is_expired ? ImageLease::kExpired : ImageLease::kNoExpiry});
+  }
   const auto added = std::make_shared<ImageRecord>(std::move(record));
   // A repeated pull changes only the order, which is not worth a write on the start path.
   if (!previous || has_new_owner || has_moved || transaction.records.contains(key) ||

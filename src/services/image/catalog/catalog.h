@@ -28,7 +28,7 @@ class Catalog {
   // If so, any record or tree that was loaded may have a lease that the table lacks.
   [[nodiscard]] bool has_damaged_leases() const { return has_damaged_leases_; }
 
-  // Only the catalog changes leases on images. Any caller may change those on chains.
+  // Only the catalog adds and removes leases on images. Any caller may change those on chains.
   [[nodiscard]] LeaseTable& get_leases() { return leases_; }
 
   // Returns a new value for ImageRecord::sequence or ImageRecord::credentials_sequence.

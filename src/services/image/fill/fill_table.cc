@@ -38,6 +38,7 @@ FillTable::~FillTable() {
 
 Result<std::shared_ptr<const void>> FillTable::plan_layers(ImageRecord& record, bool is_for_start,
                                                            bool may_be_provisional,
+                                                           IndexDownloads& downloads,
                                                            const std::stop_token& stop_token) {
   if (!context_.options.signer_keys.has_key_for(record.reference.repository)) return nullptr;
   std::vector<std::string> rebuilt_names;
@@ -51,14 +52,14 @@ Result<std::shared_ptr<const void>> FillTable::plan_layers(ImageRecord& record, 
   const std::vector<std::size_t> indexes = select_indexed_layers(record, absent_indexes);
   if (indexes.empty()) return result;
   if (!may_be_provisional) {
-    RACKPOOL_TRY(rebuild_layers(record, is_for_start, stop_token));
+    RACKPOOL_TRY(rebuild_layers(record, is_for_start, downloads, stop_token));
     return result;
   }
   const std::string key =
       make_name("start", {record.tenant, record.reference.repository.to_string(),
                           record.manifest_digest.to_hex(), record.keychain.serialize()});
   RACKPOOL_ASSIGN(plan, start_calls_.run_call(key, {stop_token}, [&] {
-    return plan_start(record, indexes, stop_token);
+    return plan_start(record, indexes, downloads, stop_token);
   }));
   if (!plan.fill) return result;
   const ImageRecord& planned = *plan.fill->get_record();
@@ -86,6 +87,7 @@ FillTable::Plan FillTable::find_running_fill(const ImageRecord& record) {
 
 Result<FillTable::Plan> FillTable::plan_start(const ImageRecord& record,
                                               std::span<const std::size_t> layer_indexes,
+                                              IndexDownloads& downloads,
                                               const std::stop_token& stop_token) {
   if (Plan plan = find_running_fill(record); plan.fill) return plan;
   const auto is_running_for_tenant = [&](const auto& entry) {
@@ -98,6 +100,7 @@ Result<FillTable::Plan> FillTable::plan_start(const ImageRecord& record,
   }
   const auto image = open_index(record, layer_indexes, stop_token);
   if (!image) return Plan();
+  downloads.fetched_bytes += image->fetched_bytes;
 
   const auto planned = std::make_shared<ImageRecord>(record);
   planned->start_index_digest = image->index.statement.digest;
@@ -130,7 +133,7 @@ Result<FillTable::Plan> FillTable::plan_start(const ImageRecord& record,
 }
 
 // The lock also makes the pull wait for a fill of the image, instead of downloading it again.
-Status FillTable::rebuild_layers(ImageRecord& record, bool is_for_start,
+Status FillTable::rebuild_layers(ImageRecord& record, bool is_for_start, IndexDownloads& downloads,
                                  const std::stop_token& stop_token) {
   std::vector<std::size_t> indexes;
   const auto is_loaded = [&]() -> Result<bool> {
@@ -147,9 +150,15 @@ Status FillTable::rebuild_layers(ImageRecord& record, bool is_for_start,
         fetcher.reuse_pages(earlier_pages).value_or(std::set<std::size_t>());
     const Status status = fill_layers(context_, record, fetcher, indexes, rebuildable_indexes,
                                       /*spools=*/nullptr, {report_progress, stop_token});
+    downloads.fetched_bytes += image->fetched_bytes + fetcher.get_fetched_bytes();
     RACKPOOL_TRY(check_not_stopped(stop_token));
     if (!status) report_ignored_index(context_, record, status.error().describe());
-    return is_loaded().map([](bool) {});
+    RACKPOOL_TRY(is_loaded());
+    for (const std::size_t index : rebuildable_indexes) {
+      if (record.layers[index].is_from_start_index())
+        downloads.rebuilt_blobs.insert(record.layers[index].blob.digest);
+    }
+    return {};
   };
   return context_.pool.run_single_flight({.name = make_fill_lock_name(record),
                                           .is_loaded = is_loaded,

@@ -12,6 +12,13 @@ namespace rackpool::image {
   return make_name("trace", {chain_id.to_hex()});
 }
 
+// What a pull has downloaded by means of a start index, apart from its fill.
+struct IndexDownloads {
+  // Of the index's blobs and of the changed pages.
+  std::uint64_t fetched_bytes = 0;
+  std::set<registry::ContentDigest> rebuilt_blobs;
+};
+
 // Thread-safe.
 class FillTable {
  public:
@@ -25,6 +32,7 @@ class FillTable {
   [[nodiscard]] Result<std::shared_ptr<const void>> plan_layers(ImageRecord& record,
                                                                 bool is_for_start,
                                                                 bool may_be_provisional,
+                                                                IndexDownloads& downloads,
                                                                 const std::stop_token& stop_token);
   // Follows the addition of `record` to the catalog. Fails if its index is rejected.
   [[nodiscard]] Status finish_pull(const ImageRecord& record);
@@ -60,9 +68,10 @@ class FillTable {
 
   [[nodiscard]] Result<Plan> plan_start(const ImageRecord& record,
                                         std::span<const std::size_t> layer_indexes,
+                                        IndexDownloads& downloads,
                                         const std::stop_token& stop_token);
   [[nodiscard]] Status rebuild_layers(ImageRecord& record, bool is_for_start,
-                                      const std::stop_token& stop_token);
+                                      IndexDownloads& downloads, const std::stop_token& stop_token);
   [[nodiscard]] std::shared_ptr<const IndexedImage> open_index(
       const ImageRecord& record, std::span<const std::size_t> layer_indexes,
       const std::stop_token& stop_token);

@@ -46,7 +46,7 @@ class IndexOpener {
         std::make_unique<MemoryBudget::Charge>(request_.memory_budget, record_.tenant);
     std::uint64_t memory_bytes = search.statement->tables.size;
     RACKPOOL_TRY(image->memory_charge->charge_memory(memory_bytes));
-    RACKPOOL_ASSIGN(tables_blob, load_tables_blob(*search.statement));
+    RACKPOOL_ASSIGN(tables_blob, load_tables_blob(*search.statement, image->fetched_bytes));
     RACKPOOL_ASSIGN(index, StartIndex::parse(*search.statement, std::move(tables_blob),
                                              record_.layers.size(), limits_));
     image->index = std::move(index);
@@ -74,7 +74,8 @@ class IndexOpener {
   }
 
   // The pool's copy consists of pages of kPageBytes. StartIndex::parse checks either copy.
-  Result<std::string> load_tables_blob(const StartIndexStatement& statement) {
+  Result<std::string> load_tables_blob(const StartIndexStatement& statement,
+                                       std::uint64_t& fetched_bytes) {
     const std::string name = make_index_name("start-index", record_, statement.digest);
     std::string blob(statement.tables.size, '\0');
     const MutableBytes bytes = std::as_writable_bytes(std::span(blob));
@@ -99,6 +100,7 @@ class IndexOpener {
       const auto append_bytes = [&](Bytes part) {
         std::ranges::copy(part, rest.begin());
         rest = rest.subspan(part.size());
+        fetched_bytes += part.size();
         control_.report_progress();
         report_progress();
         return Status{};

@@ -27,6 +27,8 @@ struct IndexedImage {
   // zstd frame, because an ordinary load of it is faster than any miss.
   std::map<std::size_t, IndexTable> tables;
   std::unique_ptr<MemoryBudget::Charge> memory_charge;
+  // What its opening has downloaded.
+  std::uint64_t fetched_bytes = 0;
 };
 
 struct IndexRequest {

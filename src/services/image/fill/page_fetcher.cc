@@ -164,6 +164,7 @@ Status PageFetcher::fetch_range(const registry::Descriptor& blob, registry::Byte
     if (bytes.empty()) ignores_ranges_ = true;
     RACKPOOL_TRY(check_ranges());
     control.report_progress();
+    fetched_bytes_ += bytes.size();
     range = {range.offset + bytes.size(), range.length - bytes.size()};
     return sink(bytes);
   };

@@ -27,6 +27,7 @@ class PageFetcher {
 
   [[nodiscard]] const IndexedImage& get_image() const { return *image_; }
   [[nodiscard]] PageReceipts& get_receipts() { return receipts_; }
+  [[nodiscard]] std::uint64_t get_fetched_bytes() const { return fetched_bytes_; }
 
   // Records those of the image's pages that are in `tenant_pages` and in the pool. Returns the
   // layers for which that saves enough of the download to rebuild them.
@@ -84,6 +85,7 @@ class PageFetcher {
   // As LayerProvider::protect_pages chooses it.
   Duration use_age_{};
   std::atomic<std::uint64_t> protected_bytes_{0};
+  std::atomic<std::uint64_t> fetched_bytes_{0};
   std::atomic<bool> ignores_ranges_{false};
   // As in LayerSource::try_credentials.
   std::atomic<bool> needs_helper_{false};
