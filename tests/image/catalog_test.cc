@@ -60,6 +60,30 @@ class CatalogTest : public StoreFixture {
   TestRegistry stalled_registry_;
 };
 
+TEST_F(CatalogTest, LastUseFollowsPullsAndStartsOfAnyNodeAndSurvivesARestart) {
+  // The stores outlive this function.
+  static ManualClock clock;
+  options_.clock = &clock;
+  start_rack(2);
+  const auto reference = registry_.push_image("app", {base_});
+  const auto is_used_now = [&](ListScope scope, std::size_t node_index) {
+    const auto images = get_store(node_index).list_images("a", scope).value();
+    return !images.empty() && images[0].last_use_time ==
+                                  std::chrono::floor<std::chrono::seconds>(clock.get_wall_time());
+  };
+  const Digest chain_id = get_store().pull({"a", reference}).value().chain_id;
+  EXPECT_TRUE(is_used_now(ListScope::node, 0));
+  clock.advance_time(std::chrono::minutes(1));
+  EXPECT_FALSE(is_used_now(ListScope::node, 0));
+  get_store().record_start("a", chain_id);
+  EXPECT_TRUE(wait_until([&] { return is_used_now(ListScope::rack, 1); }));
+  clock.advance_time(std::chrono::minutes(1));
+  ASSERT_THAT(get_store().pull({"a", reference}), IsOk());
+  EXPECT_TRUE(wait_until([&] { return is_used_now(ListScope::rack, 1); }));
+  restart_store(0);
+  EXPECT_TRUE(is_used_now(ListScope::node, 0));
+}
+
 TEST_F(CatalogTest, KeepsOnlyTheCredentialsInUseAndOnlyWhileTheyAreNeeded) {
   start_rack(1);
   const std::jthread stalled_pull = start_stalled_pull();

@@ -111,7 +111,10 @@ Result<Message> handle_mount(ImageServices& services, const Message& request,
   RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
   const mount::TreeKey key{get_tenant(request), image.tree_chain_id};
   RACKPOOL_ASSIGN(mounts, services.mounts->attach(key, pull_request.owner));
-  if (is_for_container) services.mounts->begin_start(key);
+  if (is_for_container) {
+    services.mounts->begin_start(key);
+    services.store->record_start(key.tenant, image.chain_id);
+  }
   // No further container starts from an earlier version of the tag, so it need not stay cached.
   for (const image::ImageVersion& version :
        services.store->find_images(key.tenant, image.reference)) {
@@ -160,6 +163,7 @@ Result<Message> list_images(ImageServices& services, const Message& request,
                     {"copy_bytes", image.copy_bytes},
                     {"unverified_bytes", image.unverified_bytes},
                     {"is_mounted", image.is_mounted},
+                    {"last_use_time", image.last_use_time.time_since_epoch().count()},
                     {"nodes", image.node_ids}});
   }
   return send_list(std::move(list), omitted_node_ids, connection);

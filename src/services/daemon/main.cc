@@ -360,7 +360,7 @@ class Daemon {
   LazyImageServices image_services_;
   std::optional<snapshotter::Server> snapshotter_;
   std::unique_ptr<gateway::Server> gateway_;
-  TenantMetrics tenant_metrics_{node_, settings_.max_metric_tenant_count};
+  TenantMetrics tenant_metrics_{node_, image_services_, settings_.max_metric_tenant_count};
   std::optional<Metrics> metrics_;
   std::unique_ptr<HttpServer> http_server_;
   HandlerTable handlers_;

@@ -67,8 +67,24 @@ Result<TenantMetrics::Snapshot> TenantMetrics::load_snapshot() {
   return snapshot;
 }
 
+void TenantMetrics::write_activity(MetricWriter& writer) const {
+  const ImageServices* const services = image_services_.find_services();
+  if (services == nullptr) return;
+  const auto tenants = services->store->list_tenant_counters(max_tenant_count_);
+  const auto add_series = [&](std::string_view name, std::string_view help,
+                              std::uint64_t image::TenantCounters::* field) {
+    for (const image::TenantCounters& counters : tenants)
+      writer.add_counter(name, help, counters.*field, {{"tenant", format_label(counters.tenant)}});
+  };
+  add_series("tenant_starts_total", "The tenant's container starts on this node.",
+             &image::TenantCounters::start_count);
+  add_series("tenant_registry_bytes_total", "Bytes of layers that this node has downloaded for it.",
+             &image::TenantCounters::registry_bytes);
+}
+
 // A load that outlasts the timeout serves the next scrape.
 void TenantMetrics::write_metrics(MetricWriter& writer) {
+  write_activity(writer);
   std::ignore = run_with_timeout(kLoadTimeout, [this]() -> Status {
     const std::unique_lock load_lock(load_mutex_, std::try_to_lock);
     if (!load_lock) return {};

@@ -1,4 +1,4 @@
-// The metrics of the tenants that are closest to their quotas.
+// The metrics of the tenants that are closest to their quotas, or most recently active.
 #pragma once
 
 #include <map>
@@ -6,6 +6,7 @@
 
 #include "core/node/tenant_quotas.h"
 #include "rackpool/node.h"
+#include "services/daemon/image_services.h"
 #include "services/daemon/metrics.h"
 
 namespace rackpool::daemon {
@@ -13,11 +14,11 @@ namespace rackpool::daemon {
 // Thread-safe.
 class TenantMetrics {
  public:
-  // At most `max_tenant_count` tenants get series of their own.
-  TenantMetrics(Node& node, std::size_t max_tenant_count)
-      : node_(node), max_tenant_count_(max_tenant_count) {}
+  // Each metric has series for at most `max_tenant_count` tenants.
+  TenantMetrics(Node& node, const LazyImageServices& image_services, std::size_t max_tenant_count)
+      : node_(node), image_services_(image_services), max_tenant_count_(max_tenant_count) {}
 
-  // Writes nothing while the pool is unreachable.
+  // Writes no quota while the pool is unreachable.
   void write_metrics(MetricWriter& writer);
 
  private:
@@ -26,11 +27,13 @@ class TenantMetrics {
     std::vector<std::pair<std::string, TenantQuota>> tenants;
   };
 
+  void write_activity(MetricWriter& writer) const;
   Result<Snapshot> load_snapshot();
   // The pool counts tenants by a hash, so it scans a bounded part of the index for missing names.
   Status find_names(Session& session, std::span<const TenantQuota> quotas);
 
   Node& node_;
+  const LazyImageServices& image_services_;
   const std::size_t max_tenant_count_;
   std::mutex snapshot_mutex_;
   Result<Snapshot> snapshot_ = make_error(ErrorCode::unavailable);

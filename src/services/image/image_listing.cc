@@ -94,6 +94,7 @@ Result<ImageUsage> measure_image(LayerMeter& meter, std::span<const ListedImage>
   for (const ListedImage& copy : copies) {
     node_ids.insert(copy.node_id);
     usage.is_mounted |= copy.is_mounted;
+    usage.last_use_time = std::max(usage.last_use_time, copy.record->last_use_time);
   }
   usage.node_ids.assign(node_ids.begin(), node_ids.end());
   for (const ImageLayer& layer : record.layers) {
@@ -116,6 +117,7 @@ Result<ImageUsage> measure_image(LayerMeter& meter, std::span<const ListedImage>
 std::string encode_listed_image(const ListedImage& image) {
   const ImageRecord& record = *image.record;
   ImageRecord listed{record.tenant, record.reference, record.manifest_digest, record.layers};
+  listed.last_use_time = record.last_use_time;
   // `urls` may hold a secret, and `data` is large.
   for (ImageLayer& layer : listed.layers) layer.blob = {layer.blob.digest, layer.blob.size};
   return (image.is_mounted ? "1" : "0") + encode_record(listed);

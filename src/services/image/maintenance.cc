@@ -45,6 +45,8 @@ void Maintenance::run_pool_step() {
 void Maintenance::run_disk_step() {
   fills_.maintain_fills();
   collector_.delete_unused_files();
+  // The next use repeats it after an error.
+  std::ignore = context_.catalog.write_uses();
   Status status = context_.catalog.sync_records();
   if (status) status = context_.catalog.purge_credentials();
   if (status && ++disk_step_count_ % kStepsPerInterval == 0)

@@ -275,6 +275,15 @@ Status Store::sync_removals() {
 
 const StoreOptions& Store::get_options() const { return state_->context.options; }
 
+void Store::record_start(const std::string& tenant, const Digest& chain_id) {
+  ++state_->context.activity.obtain_counters(tenant)->start_count;
+  state_->context.catalog.record_use(tenant, chain_id);
+}
+
+std::vector<TenantCounters> Store::list_tenant_counters(std::size_t max_count) const {
+  return state_->context.activity.list_counters(max_count);
+}
+
 StoreCounters Store::get_counters() const {
   const Context& context = state_->context;
   const FillTable::Totals fills = state_->fills.sum_fills();

@@ -169,6 +169,10 @@ class Store {
 
   [[nodiscard]] const StoreOptions& get_options() const;
   [[nodiscard]] StoreCounters get_counters() const;
+  // Counts a container's start, which is also a use of the tenant's images with that top chain.
+  void record_start(const std::string& tenant, const Digest& chain_id);
+  // Returns the `max_count` most recently active tenants.
+  [[nodiscard]] std::vector<TenantCounters> list_tenant_counters(std::size_t max_count) const;
 
  private:
   explicit Store(std::unique_ptr<detail::StoreState> state);

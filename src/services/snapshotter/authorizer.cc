@@ -57,6 +57,11 @@ RpcResult<Authorizer::Trees> Authorizer::authorize_creation(const grpc::ServerCo
   return list_holders(request, "");
 }
 
+void Authorizer::record_creation(const LowerLayers& layers) {
+  if (!options_.tenant_from_namespace)
+    store_.record_start(options_.tenant, get_top_chain_id(layers));
+}
+
 RpcResult<Authorizer::Trees> Authorizer::authorize_mount(const grpc::ServerContext& context,
                                                          const Snapshot& snapshot) {
   const Request request{{&context}, snapshot.lower_layers, get_mounted_tree(snapshot.record)};
@@ -78,7 +83,13 @@ RpcResult<Authorizer::Trees> Authorizer::select_trees(const Request& request,
   if (options_.tenant_from_namespace && client_key && !is_unpack_key(key)) {
     if (const auto volume = parse_volume_key(key)) return authorize_volume(request, *volume);
     RACKPOOL_ASSIGN(container, containerd_.find_container(context, *client_key));
-    if (container) return authorize_container(request, *container);
+    if (container) {
+      RACKPOOL_ASSIGN(trees, authorize_container(request, *container));
+      const bool is_in_pod = container->kind == Container::Kind::pod_container;
+      store_.record_start(puller_.get_tenant(is_in_pod ? container->pod_namespace : "").name,
+                          get_top_chain_id(request.layers));
+      return std::move(trees);
+    }
     RACKPOOL_TRY(containerd_.check_is_snapshot_client(context, *client_key));
   }
   return list_holders(request, request.get_mounted_tenant(), is_cri_container_key(key));

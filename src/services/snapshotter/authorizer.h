@@ -40,6 +40,9 @@ class Authorizer {
   [[nodiscard]] RpcResult<Trees> authorize_creation(const grpc::ServerContext& context,
                                                     const std::string& key,
                                                     const LowerLayers& layers);
+  // For Prepare of a container. Without tenants by namespace, that counts as its start, because no
+  // Mounts call looks the container up.
+  void record_creation(const LowerLayers& layers);
   // For Mounts.
   [[nodiscard]] RpcResult<Trees> authorize_mount(const grpc::ServerContext& context,
                                                  const Snapshot& snapshot);

@@ -38,6 +38,8 @@ RpcResult<api::MountList> SnapshotService::create_snapshot(const Context& contex
   // a mount that waits for a registry blocks no other pod.
   if (kind == api::ACTIVE && is_cri_container_key(request.key())) {
     RACKPOOL_TRY(snapshots_.create_snapshot(kind, request));
+    if (const auto layers = snapshots_.get_child_layers(request.parent()))
+      authorizer_.record_creation(*layers);
     return api::MountList();
   }
   RACKPOOL_ASSIGN(lower_layers, snapshots_.get_child_layers(request.parent()));

@@ -1,5 +1,6 @@
 // rackpool images, remove and unpin.
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <iostream>
@@ -17,9 +18,14 @@ using daemon::Message;
 // "sha256:" and twelve digits.
 constexpr std::size_t kShortDigestLength = 19;
 
+// Zero is the time of an image that only an earlier version has used.
+std::string format_use_time(std::time_t time) {
+  return time == 0 ? "unknown" : fmt::format("{:%Y-%m-%dT%H:%MZ}", fmt::gmtime(time));
+}
+
 void print_image_table(const Message& images) {
   std::vector<TableRow> rows{
-      {"TENANT", "IMAGE", "DIGEST", "SIZE", "RESIDENT", "SHARED", "NODES", "MOUNTED"}};
+      {"TENANT", "IMAGE", "DIGEST", "SIZE", "RESIDENT", "SHARED", "NODES", "MOUNTED", "LAST USE"}};
   std::uint64_t total_shared_bytes = 0;
   std::uint64_t copy_bytes = 0;
   for (const Message& image : images) {
@@ -35,7 +41,8 @@ void print_image_table(const Message& images) {
                         ? "filling"
                         : format_percentage(image.at("resident_bytes"), size_bytes),
                     format_size(shared_bytes), std::to_string(node_count),
-                    image.at("is_mounted") ? "yes" : "no"});
+                    image.at("is_mounted") ? "yes" : "no",
+                    format_use_time(image.value("last_use_time", std::time_t{0}))});
   }
   std::cout << format_table(rows);
   if (images.empty()) return;
@@ -55,6 +62,8 @@ void merge_images(Message& images, const Message& node_images) {
     node_ids.merge(image.at("nodes").get<std::set<NodeId>>());
     merged["nodes"] = node_ids;
     if (image.at("is_mounted")) merged["is_mounted"] = true;
+    merged["last_use_time"] = std::max(merged.value("last_use_time", std::time_t{0}),
+                                       image.value("last_use_time", std::time_t{0}));
   }
   images.clear();
   for (auto& [key, image] : images_by_key) images.push_back(std::move(image));

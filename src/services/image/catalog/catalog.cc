@@ -160,6 +160,9 @@ Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
   Transaction transaction;
   share_credentials(record, transaction);
   share_retained_credentials(record, previous, transaction);
+  record.last_use_time = previous
+                             ? previous->last_use_time
+                             : std::chrono::floor<std::chrono::seconds>(clock_.get_wall_time());
   if (previous) {
     record.sequence = std::max(record.sequence, previous->sequence);
     record.credentials_sequence =
@@ -191,7 +194,36 @@ Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
   }
   RACKPOOL_TRY(commit_transaction(std::move(transaction)));
   set_record(key, added);
+  record_use(*added);
   return leases_.acquire_guard(lease_key);
+}
+
+void Catalog::record_use(std::string_view tenant, const Digest& chain_id) {
+  for (const RecordPointer& record : find_records(tenant, chain_id)) {
+    if (get_chain_id(record->layers) == chain_id) record_use(*record);
+  }
+}
+
+// Each write also publishes the node's list of images again.
+void Catalog::record_use(const ImageRecord& record) {
+  const auto now = std::chrono::floor<std::chrono::seconds>(clock_.get_wall_time());
+  if (std::chrono::abs(now - record.last_use_time) < std::chrono::minutes(1)) return;
+  const std::lock_guard lock(mutex_);
+  unwritten_uses_[make_record_key(record.make_lease_key())] = now;
+}
+
+Status Catalog::write_uses() {
+  std::unique_lock lock(mutex_);
+  const auto uses = std::exchange(unwritten_uses_, {});
+  lock.unlock();
+  if (uses.empty()) return {};
+  const std::lock_guard write_lock(write_mutex_);
+  Transaction transaction;
+  for (const auto& [key, time] : uses) {
+    if (const auto entry = records_.find(key); entry != records_.end() && entry->second)
+      transaction.update_record(*entry->second).last_use_time = time;
+  }
+  return commit_transaction(std::move(transaction));
 }
 
 Status Catalog::add_retired_record(ImageRecord record) {

@@ -20,7 +20,7 @@ class Catalog {
 
   // `client` tells which credentials a record needs. It and `clock` must outlive the catalog.
   Catalog(std::filesystem::path directory, const registry::Client& client, Clock& clock)
-      : directory_(std::move(directory)), client_(client), leases_(clock) {}
+      : directory_(std::move(directory)), client_(client), clock_(clock), leases_(clock) {}
 
   // Precedes all other calls. It skips an unreadable record or lease, and deletes neither.
   [[nodiscard]] Status load_records();
@@ -45,6 +45,11 @@ class Catalog {
   [[nodiscard]] Status resolve_provisional_chain(
       std::string_view tenant, const Digest& chain_id,
       const std::optional<std::vector<ImageLayer>>& verified_layers, bool is_confirmed);
+
+  // Notes a use of the tenant's images that have exactly the chain `chain_id`, in memory only.
+  void record_use(std::string_view tenant, const Digest& chain_id);
+  // Writes those uses into the records.
+  [[nodiscard]] Status write_uses();
 
   // Ends leases on images. It deletes an unreadable record whose last lease this ends.
   [[nodiscard]] Status release_images(std::span<const LeaseKey> keys);
@@ -119,12 +124,14 @@ class Catalog {
   // Stores `record`, which is provisional, as a retired record. It leaves the original in place.
   [[nodiscard]] Status add_retired_record(ImageRecord record);
   [[nodiscard]] Status commit_transaction(Transaction transaction);
+  void record_use(const ImageRecord& record);
   // Replaces a record in memory only. Null removes it.
   void set_record(const RecordKey& key, const RecordPointer& record);
   [[nodiscard]] bool is_needed_by_chain(const ImageRecord& record) const;
 
   const std::filesystem::path directory_;
   const registry::Client& client_;
+  Clock& clock_;
   std::unique_ptr<Database> database_;
   LeaseTable leases_;
   bool has_damaged_leases_ = false;
@@ -145,6 +152,7 @@ class Catalog {
   std::map<RecordKey, RecordPointer> records_;
   std::map<IndexKey, RecordPointer, std::greater<>> index_;
   std::uint64_t last_sequence_ = 0;
+  std::map<RecordKey, std::chrono::sys_seconds> unwritten_uses_;
 };
 
 }  // namespace rackpool::image

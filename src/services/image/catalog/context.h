@@ -6,6 +6,7 @@
 
 #include "services/image/catalog/catalog.h"
 #include "services/image/catalog/load_limiter.h"
+#include "services/image/catalog/tenant_activity.h"
 #include "services/image/catalog/types.h"
 #include "services/image/storage/pool_access.h"
 #include "services/image/storage/table_store.h"
@@ -34,6 +35,16 @@ struct Context {
     return status;
   }
 
+  // Returns `sink`, which must outlive the result, with its bytes counted for the tenant of
+  // `record`.
+  [[nodiscard]] registry::BlobSink count_registry_bytes(const ImageRecord& record,
+                                                        const auto& sink) {
+    return [counters = activity.obtain_counters(record.tenant), &sink](Bytes bytes) {
+      counters->registry_bytes += bytes.size();
+      return sink(bytes);
+    };
+  }
+
   // OutageGrants sets it before any thread starts.
   std::function<void(const ImageRecord&)> record_denial = [](const ImageRecord&) {};
   const StoreOptions options;
@@ -42,6 +53,7 @@ struct Context {
   PoolAccess pool;
   TableStore tables;
   Catalog catalog;
+  TenantActivity activity;
   LoadLimiter load_limiter{options.limits.max_load_memory_bytes,
                            options.limits.memory_headroom_bytes};
   MemoryBudget refetch_memory_budget{options.limits.max_refetch_memory_bytes,

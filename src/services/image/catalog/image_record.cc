@@ -104,7 +104,8 @@ std::string encode_record(const ImageRecord& record) {
                 {"layers", std::move(layers)},
                 {"keychain", record.keychain.serialize()},
                 {"auth_file", record.auth_file.native()},
-                {"sequence", record.sequence}};
+                {"sequence", record.sequence},
+                {"last_use_time_s", record.last_use_time.time_since_epoch().count()}};
   if (record.config_digest) document["config_digest"] = record.config_digest->to_string();
   if (record.start_index_digest) {
     document["start_index_digest"] = record.start_index_digest->to_string();
@@ -148,6 +149,7 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
   if (document.contains("start_index_digest"))
     record.start_index_digest = get_digest(document.at("start_index_digest"));
   record.is_retired = document.value("is_retired", false);
+  record.last_use_time += std::chrono::seconds(document.value("last_use_time_s", std::int64_t{0}));
   document.at("sequence").get_to(record.sequence);
   for (const json& layer : document.at("layers")) {
     ImageLayer& added = record.layers.emplace_back();

@@ -37,6 +37,8 @@ struct ImageRecord {
   // Whether the record is provisional and no longer stands for an image, so that only a lease on
   // its chain keeps it. Its `manifest_digest` then merely makes its key unique.
   bool is_retired = false;
+  // Of its latest pull or start, within a minute. Zero if an earlier version wrote the record.
+  std::chrono::sys_seconds last_use_time;
 
   [[nodiscard]] bool is_provisional() const { return start_index_digest.has_value(); }
   [[nodiscard]] bool has_unverified_layer() const;

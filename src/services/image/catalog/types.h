@@ -202,6 +202,8 @@ struct ImageUsage {
   bool is_mounted = false;
   // The nodes that have pulled the image, in increasing order.
   std::vector<NodeId> node_ids;
+  // The latest ImageRecord::last_use_time of those nodes.
+  std::chrono::sys_seconds last_use_time;
 };
 
 // A layer counts once, however many of the tenant's images and nodes have it.
@@ -247,6 +249,14 @@ struct StoreCounters {
   // Of the layer tables that refetches keep in memory.
   std::uint64_t refetch_table_bytes = 0;
   FillCounters fills;
+};
+
+// Totals of one tenant on this node.
+struct TenantCounters {
+  std::string tenant;
+  std::uint64_t start_count = 0;
+  // Of layers and start indexes, refetches included.
+  std::uint64_t registry_bytes = 0;
 };
 
 struct StoredTrace {

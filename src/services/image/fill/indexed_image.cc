@@ -108,9 +108,10 @@ class IndexOpener {
       registry::EndpointSelection selection;
       RACKPOOL_TRY(context_.report_blob_status(
           record_, selection,
-          context_.client.stream_blob(record_.reference.repository, record_.keychain,
-                                      statement.tables, append_bytes, control_.stop_token,
-                                      /*retries_mirrors=*/false, &selection)));
+          context_.client.stream_blob(
+              record_.reference.repository, record_.keychain, statement.tables,
+              context_.count_registry_bytes(record_, append_bytes), control_.stop_token,
+              /*retries_mirrors=*/false, &selection)));
       PageInserter inserter(context_.pool);
       for (std::size_t index = 0; index < page_names.size(); ++index)
         RACKPOOL_TRY(inserter.add_page(page_names[index], get_page(index)));

@@ -173,7 +173,8 @@ Status PageFetcher::fetch_range(const registry::Descriptor& blob, registry::Byte
     return context_.report_blob_status(
         *record_, selection,
         context_.client.stream_blob_range(record_->reference.repository, keychain, blob, range,
-                                          forward_bytes, control.stop_token,
+                                          context_.count_registry_bytes(*record_, forward_bytes),
+                                          control.stop_token,
                                           /*retries_mirrors=*/false, &selection));
   };
   return find_current_source(context_.catalog, record_, image_->tables.begin()->first)

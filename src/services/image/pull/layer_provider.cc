@@ -437,7 +437,8 @@ Status LayerProvider::stream_blob(const ImageLayer& layer, const registry::BlobS
   const CombinedStopSource stop_source(stop_token, stop_source_.get_token());
   Status status = context_.report_blob_status(
       record_, selection,
-      context_.client.stream_blob(repository, record_.keychain, layer.blob, sink,
+      context_.client.stream_blob(repository, record_.keychain, layer.blob,
+                                  context_.count_registry_bytes(record_, sink),
                                   stop_source.get_token(), retries_mirrors_, &selection));
   if (!has_error(status, ErrorCode::not_found)) return status;
   // The same answer whether or not the pool holds the layer for another tenant.

@@ -318,10 +318,10 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
         context_.client, candidate.source->needs_helper, [&](const registry::Keychain& keychain) {
           return context_.report_blob_status(
               *origin.record, *selection,
-              context_.client.stream_blob_range(origin.record->reference.repository, keychain,
-                                                origin.layer->blob, range, forward_bytes,
-                                                stop_token,
-                                                /*retries_mirrors=*/false, selection));
+              context_.client.stream_blob_range(
+                  origin.record->reference.repository, keychain, origin.layer->blob, range,
+                  context_.count_registry_bytes(*origin.record, forward_bytes), stop_token,
+                  /*retries_mirrors=*/false, selection));
         });
   };
   // During an outage, nodes take the load lock in turn, which must not count as progress.
