@@ -77,8 +77,9 @@ TEST_F(ControllerTest, CutDeviceExcludesNobody) {
   EXPECT_LE(wait_for_availability(rack), 600ms);
   ASSERT_NE(wait_for_redundancy(rack), kNever);
   const std::uint64_t version = rack.get_stored_map().version;
-  rack.heal_links();
   rack.run_for(5s);
+  rack.heal_links();
+  rack.run_for(Controller::kRepairDelay - 100ms);
   EXPECT_EQ(rack.get_stored_map().version, version);
   EXPECT_EQ(count_members(rack.get_stored_map())[3], 0);
 }
@@ -87,6 +88,8 @@ TEST_F(ControllerTest, OneFailedLinkExcludesOneOfItsEnds) {
   rack.cut_links.emplace(1, 2);
   EXPECT_LE(wait_for_availability(rack), 1s);
   ASSERT_NE(wait_for_redundancy(rack), kNever);
+  // The other devices even out their shares, and each step keeps two copies.
+  EXPECT_EQ(rack.run_until([&] { return !rack.get_stored_map().is_redundant(); }, 2s), kNever);
   const ShardMap map = rack.get_stored_map();
   EXPECT_EQ(std::ranges::count(count_members(map), 0), 1);
   rack.run_for(10s);

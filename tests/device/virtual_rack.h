@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
 #include "core/base/errors.h"
@@ -77,7 +78,7 @@ class VirtualProcess final : public ReplicaHost {
   VirtualProcess(DeviceId device, std::uint32_t device_count, VirtualMemory& memory,
                  MapStore& store, Clock& clock)
       : detector(device, device_count, clock),
-        controller(store, *this, clock),
+        controller(store, *this, clock, std::to_string(to_integer(device))),
         device_(device),
         device_count_(device_count),
         memory_(memory) {
@@ -101,10 +102,9 @@ class VirtualProcess final : public ReplicaHost {
     for (auto entry = running.begin(); entry != running.end();) {
       ReplicaReport& replica = entry->second;
       const ReplicaChain& chain = map.get_chain(replica.shard);
-      const bool is_named =
-          chain.head.replica == replica.replica || chain.tail.replica == replica.replica;
+      const bool is_named = chain.has_member(replica.replica);
       if (is_named && std::exchange(replica.term, chain.term) != chain.term)
-        replica.is_copy_complete = false;
+        replica.is_copy_complete = chain.is_tail_complete && chain.tail.replica == replica.replica;
       entry = is_named || replica.term == 0 ? std::next(entry) : running.erase(entry);
     }
   }
@@ -142,6 +142,7 @@ class VirtualProcess final : public ReplicaHost {
     if (!memory_.map) return report;
     report.pool_id = memory_.map->geometry.pool_id;
     report.map_version = memory_.map->version;
+    report.device_states = memory_.map->list_device_states();
     report.has_adopted_map = has_adopted_map_;
     for (const auto& [shard, replica] : running) report.replicas.push_back(replica);
     for (const ReplicaId id : saved_ids_) {
@@ -180,6 +181,24 @@ class VirtualRack {
   void restart_device(std::uint32_t id) {
     processes[id] = std::make_unique<VirtualProcess>(DeviceId{id}, processes.size(), memories[id],
                                                      store, clock);
+  }
+  // The new device's id is `processes.size() - 1`.
+  void start_new_device() {
+    memories.emplace_back();
+    processes.emplace_back();
+    restart_device(processes.size() - 1);
+  }
+  // As the commands do it. Returns whether the stored map has the change.
+  bool request_change(std::uint32_t id, DeviceState state) {
+    const ShardMap map = get_stored_map();
+    if (id < map.device_count &&
+        (map.devices[id].state == DeviceState::serving) == (state == DeviceState::serving))
+      return true;
+    if (const auto& process = processes[random() % processes.size()]) {
+      process->controller.handle_request({map.geometry.pool_id, map.version,
+                                          DeviceChange{DeviceId{id}, {std::to_string(id), state}}});
+    }
+    return false;
   }
   void replace_memory(std::uint32_t id, VirtualMemory memory = {}) {
     kill_device(id);
@@ -249,7 +268,7 @@ class VirtualRack {
 
   ManualClock clock;
   VirtualStore store;
-  std::vector<VirtualMemory> memories;
+  std::deque<VirtualMemory> memories;
   std::vector<std::unique_ptr<VirtualProcess>> processes;
   // Either order cuts the link, because a heartbeat needs both directions.
   std::set<std::pair<std::uint32_t, std::uint32_t>> cut_links;
@@ -271,9 +290,11 @@ class VirtualRack {
            !cut_links.contains({second, first});
   }
 
-  void exchange_heartbeat(VirtualProcess& process, const VirtualProcess& peer) {
+  void exchange_heartbeat(VirtualProcess& process, const VirtualProcess& peer, bool is_drained) {
     process.detector.record_response(process.detector.begin_heartbeat(), peer.make_report());
-    if (const ShardMap* const map = peer.get_adopted_map())
+    if (const ShardMap* const map = peer.get_adopted_map();
+        map != nullptr && !is_drained &&
+        map->device_count > to_integer(process.make_report().device))
       process.controller.handle_peer_map(*map);
   }
 
@@ -294,17 +315,20 @@ class VirtualRack {
       return *memories[to_integer(member.device)].replicas.at(member.replica).write_count;
     };
     if (to_integer(chain.head.device) != id || find_replica(chain.head) == nullptr ||
-        (chain.tail.exists() && find_replica(chain.tail) == nullptr)) {
+        (chain.tail.exists() && find_replica(chain.tail) == nullptr) ||
+        (chain.joiner.exists() && find_replica(chain.joiner) == nullptr)) {
       return false;
     }
     std::uint64_t& acknowledged_count = acknowledged_counts_[{map.geometry.pool_id, shard}];
     EXPECT_EQ(get_count(chain.head), acknowledged_count) << "shard " << to_integer(shard);
     get_count(chain.head) = ++acknowledged_count;
     // A copy takes several steps.
-    if (ReplicaReport* const tail = chain.tail.exists() ? find_replica(chain.tail) : nullptr;
-        tail != nullptr && (tail->is_copy_complete || random() % 4 == 0)) {
-      tail->is_copy_complete = true;
-      get_count(chain.tail) = acknowledged_count;
+    for (const ChainMember& member : {chain.tail, chain.joiner}) {
+      if (ReplicaReport* const replica = member.exists() ? find_replica(member) : nullptr;
+          replica != nullptr && (replica->is_copy_complete || random() % 4 == 0)) {
+        replica->is_copy_complete = true;
+        get_count(member) = acknowledged_count;
+      }
     }
     return true;
   }
@@ -321,9 +345,10 @@ class VirtualRack {
       if (!is_running(id)) continue;
       VirtualProcess& process = *processes[id];
       process.detector.count_elapsed_time(get_node_traffic(id));
-      for (std::uint32_t peer = 0; peer < processes.size(); ++peer) {
+      const RackView view = process.detector.get_view(process.make_report());
+      for (std::uint32_t peer = 0; peer < view.get_device_count(); ++peer) {
         if (peer != id && (step_count_ + id + peer) % 2 == 0 && are_connected(id, peer))
-          exchange_heartbeat(process, *processes[peer]);
+          exchange_heartbeat(process, *processes[peer], view.is_drained(DeviceId{peer}));
       }
       while (process.controller.run_step(process.detector.get_view(process.make_report()))) {
       }

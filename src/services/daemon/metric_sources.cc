@@ -68,11 +68,12 @@ void write_pool_status(const PoolStatus& status, MetricWriter& writer) {
 
 void write_device_status(const device::DeviceSetStatus& status, MetricWriter& writer) {
   using device::DeviceStatus;
-  const auto serving_count = std::ranges::count_if(status.devices, &DeviceStatus::is_serving);
-  constexpr std::string_view kHelp = "Devices of the pool, by state.";
-  writer.add_gauge("pool_devices", kHelp, serving_count, {{"state", "serving"}});
-  writer.add_gauge("pool_devices", kHelp, status.devices.size() - serving_count,
-                   {{"state", "failed"}});
+  for (const char* const state : {"serving", "failed", "draining"}) {
+    writer.add_gauge(
+        "pool_devices", "Devices of the pool, by state.",
+        std::ranges::count(status.devices, std::string_view(state), &DeviceStatus::get_state_name),
+        {{"state", state}});
+  }
   writer.add_gauge("pool_lost_shards", "Shards without any copy.", status.lost_shards.size());
   if (status.devices.size() < device::kMinReplicatedDeviceCount) return;
   writer.add_gauge("pool_redundant", "1 if every shard has two copies.", status.is_redundant);

@@ -5,8 +5,9 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(device_curl REQUIRED IMPORTED_TARGET GLOBAL libcurl)
 
-add_library(rackpool_device_status STATIC device_report.cc device_status.cc etcd_program.cc
-                                          failure_detector.cc redundancy_check.cc replica_files.cc)
+add_library(rackpool_device_status STATIC device_changes.cc device_report.cc device_status.cc
+                                          etcd_program.cc failure_detector.cc move_planner.cc
+                                          redundancy_check.cc replica_files.cc)
 target_link_libraries(rackpool_device_status PUBLIC rackpool_support nlohmann_json::nlohmann_json
                       PRIVATE OpenSSL::SSL)
 

@@ -23,9 +23,10 @@ bool knows_newer_map(const RackView& view, const ShardMap& map) {
 }
 
 bool is_current(const RackView& view, const ShardMap* map, const ShardMap& stored_map) {
-  if (stored_map.device_count != view.get_device_count() || knows_newer_map(view, stored_map))
+  if (stored_map.device_count <= to_integer(view.own_device) || knows_newer_map(view, stored_map))
     return false;
-  if (map == nullptr) return true;
+  // An operator's etcd may have the map of an earlier rack. A peer supplies that of a grown pool.
+  if (map == nullptr) return stored_map.device_count == view.get_device_count();
   if (map->geometry.pool_id == stored_map.geometry.pool_id)
     return stored_map.version > map->version || stored_map.encode() == map->encode();
   // Only a pool without any memory is replaced, unless that memory is of an earlier pool than the
@@ -40,13 +41,14 @@ bool is_current(const RackView& view, const ShardMap* map, const ShardMap& store
 }
 
 bool is_named(const ShardMap& map, ShardId shard, ReplicaId replica) {
-  const ReplicaChain& chain = map.get_chain(shard);
-  return chain.head.replica == replica || chain.tail.replica == replica;
+  return map.get_chain(shard).has_member(replica);
 }
 
 Status apply_plan(ShardMap& map, const ReplicaPlan& plan, const ChainMember& member) {
   if (plan.role == ReplicaPlan::Role::first_head) return map.place_head(plan.shard, member);
   if (plan.role == ReplicaPlan::Role::tail) return map.add_tail(plan.shard, member);
+  if (plan.role == ReplicaPlan::Role::joiner)
+    return map.begin_move(plan.shard, plan.previous, member);
   return map.restore_head(plan.shard, plan.previous, member);
 }
 
@@ -61,6 +63,27 @@ void Controller::add_to_report(DeviceReport& report) const {
 void Controller::handle_peer_map(const ShardMap& map) {
   const std::lock_guard lock(peer_map_mutex_);
   if (accepts_peer_maps_) host_.adopt_peer_map(map);
+}
+
+void Controller::handle_request(const ControlRequest& request) {
+  const std::lock_guard lock(request_mutex_);
+  if (request.change) request_ = request;
+}
+
+ShardMap Controller::plan_device_change(DeviceId own_device, ShardMap map) {
+  const DeviceState state = map.get_device_state(own_device);
+  was_started_drained_ &= state == DeviceState::drained;
+  if (map.change_device(own_device,
+                        {own_address_, was_started_drained_ ? DeviceState::serving : state}))
+    return map;
+  const std::lock_guard lock(request_mutex_);
+  if (!request_.change || request_.pool_id != map.geometry.pool_id ||
+      request_.map_version != map.version)
+    return map;
+  const auto& [device, entry] = *request_.change;
+  std::ignore = to_integer(device) == map.device_count ? map.add_device(entry.address)
+                                                       : map.change_device(device, entry);
+  return map;
 }
 
 void Controller::update_pending_replicas(const ShardMap& map,
@@ -97,15 +120,22 @@ ShardMap Controller::plan_map(const RackView& view, const ShardMap& map) {
   if (!lacks_tail) degradation_time_.reset();
   if (lacks_tail && !degradation_time_) degradation_time_ = clock_.get_time();
 
+  if (knows_newer_map(view, map)) return map;
+  if (ShardMap next = plan_device_change(view.own_device, map); next.version != map.version)
+    return next;
   const std::optional<std::vector<bool>> is_live = select_live_devices(view, map);
-  if (!is_live || knows_newer_map(view, map)) return map;
+  live_time_ = is_live ? live_time_.value_or(clock_.get_time()) : std::optional<TimePoint>();
+  if (!is_live || !live_time_) return map;
   const MapPlanner planner(view, map, *is_live);
   // A failover never waits for an allocation.
   ShardMap next = planner.apply_observations();
   if (next.version != map.version) return next;
 
-  const std::vector<ReplicaPlan> plans = planner.plan_replicas(
+  std::vector<ReplicaPlan> plans = planner.plan_replicas(
       degradation_time_ && clock_.get_time() - *degradation_time_ >= kRepairDelay);
+  if (const std::optional<ReplicaPlan> move = planner.plan_move();
+      move && clock_.get_time() - *live_time_ >= kRepairDelay)
+    plans.push_back(*move);
   // A replica that was named and dropped again, or whose memory was lost.
   std::erase_if(pending_replicas_, [&](const auto& entry) {
     return view.get_own_report().find_replica(entry.second.replica) == nullptr;
@@ -159,13 +189,14 @@ bool Controller::handle_result(const RackView& view, const ShardMap* map,
 }
 
 std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
-  if (!std::ranges::all_of(view.reports, [&](const std::optional<DeviceReport>& report) {
-        return report && report->store_digest == store_digest_.load();
+  if (!view.has_all_reports() || view.is_drained(view.own_device) ||
+      !std::ranges::all_of(view.reports, [&](const std::optional<DeviceReport>& report) {
+        return !report || report->store_digest == store_digest_.load();
       })) {
     return std::nullopt;
   }
   const std::optional<DeviceId> device = select_newest_map(view);
-  if (device.value_or(DeviceId{0}) != view.own_device) return std::nullopt;
+  if (device.value_or(view.find_first_device()) != view.own_device) return std::nullopt;
   if (device) return *host_.get_map();
   Result<ShardMap> map = host_.create_map();
   if (map) return std::move(*map);
@@ -173,7 +204,8 @@ std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
   return std::nullopt;
 }
 
-bool Controller::run_step(const RackView& view) {
+bool Controller::run_step(const RackView& whole_view) {
+  const RackView view = whole_view.omit_drained_peers();
   const std::shared_ptr<const ShardMap> map = host_.get_map();
   const DeviceReport& report = view.get_own_report();
   if (outdated_value_) {

@@ -6,7 +6,8 @@
 //    version changes, so the replicas that it names stay until then.
 // 3. A store that is empty or outdated receives the newest map of all devices, but only after each
 //    device has read that same value from it. From that read on, a device adopts no map of a peer.
-//    So none can still learn of a newer one. See models/map_store.pml.
+//    So none can still learn of a newer one. See models/map_store.pml. A drained device is
+//    exempt, so no peer adopts its map.
 // 4. A proposal is announced in the device's report before its view is taken. It stays announced
 //    until the version has changed, so a device cancels one by storing the same chains again.
 #pragma once
@@ -61,16 +62,20 @@ class ReplicaHost {
 class Controller {
  public:
   // A shard's preferred device has this long to return, before another one takes the second copy.
+  // A device that has returned waits as long before replicas move to it.
   static constexpr Duration kRepairDelay = std::chrono::seconds(2);
   static constexpr Duration kStorePollInterval = std::chrono::seconds(1);
 
-  Controller(MapStore& store, ReplicaHost& host, Clock& clock)
-      : store_(store), host_(host), clock_(clock) {}
+  // The controller keeps `own_address` in the map.
+  Controller(MapStore& store, ReplicaHost& host, Clock& clock, std::string own_address = {})
+      : store_(store), host_(host), clock_(clock), own_address_(std::move(own_address)) {}
 
   // Makes at most one call to the store. Returns whether the next step should follow at once.
-  // `view` was taken after the previous step.
-  bool run_step(const RackView& view);
+  // `whole_view` was taken after the previous step.
+  bool run_step(const RackView& whole_view);
   void handle_peer_map(const ShardMap& map);
+  // Keeps the latest `request` that has a change.
+  void handle_request(const ControlRequest& request);
   // Sets `has_space`, `proposal_base_version` and `store_digest`.
   void add_to_report(DeviceReport& report) const;
 
@@ -82,6 +87,8 @@ class Controller {
     std::uint64_t base_version = 0;
   };
 
+  // Returns the map after the requested change, or after that of this device's own entry.
+  [[nodiscard]] ShardMap plan_device_change(DeviceId own_device, ShardMap map);
   [[nodiscard]] ShardMap plan_map(const RackView& view, const ShardMap& map);
   void update_pending_replicas(const ShardMap& map, const std::vector<ReplicaPlan>& plans);
   // `map` is the host's from before the call to the store. Returns whether it adopted a new one.
@@ -92,6 +99,13 @@ class Controller {
   MapStore& store_;
   ReplicaHost& host_;
   Clock& clock_;
+  const std::string own_address_;
+  // Whether every map that this process has adopted has it as drained. It then returns to service.
+  bool was_started_drained_ = true;
+  // Since when this device has been live.
+  std::optional<TimePoint> live_time_;
+  std::mutex request_mutex_;
+  ControlRequest request_;
   std::map<ShardId, PendingReplica> pending_replicas_;
   // Since when some shard has had no tail.
   std::optional<TimePoint> degradation_time_;

@@ -10,12 +10,14 @@ namespace rackpool::device {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, replica, term, is_copy_complete,
                                    record_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceChange, device, entry.address, entry.state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdGeneration, number, founder_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceReport, device, address_digest, process_id, pool_id,
                                    map_version, has_adopted_map, replicas, saved_replicas,
-                                   has_space, silence_ms, heartbeat_count, answered_heartbeats,
-                                   poll_count, unreached_period_count, is_isolated,
-                                   proposal_base_version, store_digest, generation, has_etcd_member,
+                                   device_states, available_bytes, has_space, silence_ms,
+                                   heartbeat_count, answered_heartbeats, poll_count,
+                                   unreached_period_count, is_isolated, proposal_base_version,
+                                   store_digest, generation, has_etcd_member,
                                    is_etcd_member_current)
 
 namespace {
@@ -44,16 +46,22 @@ const ReplicaReport* DeviceReport::find_saved_replica(ReplicaId replica) const {
 }
 
 std::vector<std::byte> encode_request(const ControlRequest& request) {
-  return copy_bytes<std::byte>(std::as_bytes(std::span(&request, 1)));
+  json document{{"pool_id", request.pool_id}, {"map_version", request.map_version}};
+  if (request.change) document["change"] = *request.change;
+  return copy_bytes<std::byte>(json::to_cbor(document));
 }
 
-Result<ControlRequest> decode_request(Bytes bytes) {
-  ControlRequest request;
-  if (bytes.size() != sizeof request)
-    return make_error(ErrorCode::corrupt, concatenate("a control request has ", bytes.size(),
-                                                      " bytes instead of ", sizeof request));
-  std::memcpy(static_cast<void*>(&request), bytes.data(), sizeof request);
+Result<ControlRequest> decode_request(Bytes bytes) try {
+  // The parser recurses for each level of nesting.
+  if (bytes.size() > 2 * kMaxDeviceAddressBytes)
+    return make_error(ErrorCode::corrupt,
+                      concatenate("a control request has ", bytes.size(), " bytes"));
+  const json document = json::from_cbor(copy_bytes<std::uint8_t>(bytes));
+  ControlRequest request{document.at("pool_id"), document.at("map_version")};
+  if (document.contains("change")) request.change = document["change"].get<DeviceChange>();
   return request;
+} catch (const json::exception& error) {
+  return make_error(ErrorCode::corrupt, concatenate("malformed control request: ", error.what()));
 }
 
 std::vector<std::byte> encode_response(const ControlResponse& response) {
@@ -76,9 +84,7 @@ Result<ControlResponse> decode_response(Bytes bytes) try {
 }
 
 std::uint64_t compute_address_digest(const std::vector<std::string>& addresses) {
-  std::uint64_t digest = 0;
-  for (const std::string& address : addresses) digest = hash_text(address, digest);
-  return digest;
+  return hash_text(addresses.at(1), hash_text(addresses.at(0), 0));
 }
 
 }  // namespace rackpool::device

@@ -23,13 +23,13 @@ struct ReplicaReport {
 struct EtcdGeneration {
   // A later generation has a higher number. 0 for none.
   std::uint64_t number = 0;
-  // The `process_id` of each initial member, by device id.
+  // The `process_id` of each initial member, by device id, and 0 for other devices.
   std::vector<std::uint64_t> founder_ids;
 };
 
 struct DeviceReport {
   DeviceId device{};
-  // Of the list of all devices' addresses.
+  // Of the first two devices' addresses, which no addition changes.
   std::uint64_t address_digest = 0;
   // Random.
   std::uint64_t process_id = 0;
@@ -38,6 +38,8 @@ struct DeviceReport {
   std::uint64_t pool_id = 0;
   std::uint64_t map_version = 0;
   bool has_adopted_map = false;
+  // Those of that map, by device id.
+  std::vector<DeviceState> device_states;
   // Both lists are read after `map_version`. So if that map names a replica on this device that
   // `replicas` lacks, then either the replica has ended for good, or a later map exists.
   std::vector<ReplicaReport> replicas;
@@ -45,6 +47,8 @@ struct DeviceReport {
   std::vector<ReplicaReport> saved_replicas;
   // False for a while after a failure to allocate a replica.
   bool has_space = true;
+  // The memory that its machine has for further replicas.
+  std::uint64_t available_bytes = 0;
 
   // For how long each device has not responded to this one, by device id.
   std::vector<std::uint32_t> silence_ms;
@@ -72,11 +76,19 @@ struct DeviceReport {
   [[nodiscard]] const ReplicaReport* find_saved_replica(ReplicaId replica) const;
 };
 
-// A request changes nothing, so a node's credentials suffice for it.
+// With the next free id, it adds a device.
+struct DeviceChange {
+  DeviceId device{};
+  DeviceEntry entry;
+};
+
+// A node's credentials suffice for it, as they do for any change of the pool's contents.
 struct ControlRequest {
   // The response has the device's adopted map, unless that is of this pool and no newer.
   std::uint64_t pool_id = 0;
   std::uint64_t map_version = 0;
+  // The device proposes it for exactly that map. Only a later map shows whether it took effect.
+  std::optional<DeviceChange> change;
 };
 
 struct ControlResponse {

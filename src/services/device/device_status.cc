@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "core/base/errors.h"
+#include "core/base/runtime.h"
 #include "core/base/text_list.h"
 #include "core/fabric/transport/tcp/control_client.h"
 #include "core/pool/open_fabric.h"
@@ -65,12 +66,13 @@ void describe_shards(const ControlResponses& responses, const ShardMap& map,
   }
 }
 
-bool is_etcd_complete(const ControlResponses& responses) {
+bool is_etcd_complete(const ControlResponses& responses, const ShardMap& map) {
   std::uint32_t device_count = 0;
   std::uint32_t member_count = 0;
   bool is_private = false;
   for (const std::optional<ControlResponse>& response : responses) {
-    if (!response) continue;
+    if (!response || map.get_device_state(response->report.device) == DeviceState::drained)
+      continue;
     if (response->report.store_digest == 0) return false;
     ++device_count;
     member_count += response->report.is_etcd_member_current;
@@ -89,15 +91,28 @@ bool is_device_responding(const std::string& address,
 
 std::optional<DeviceSetStatus> query_devices(const PoolLocation& location, Duration timeout) {
   const Result<PoolLocation> resolved = resolve_pool_location(location);
-  const std::vector<std::string> addresses = split_list(resolved ? resolved->address : "");
+  std::vector<std::string> addresses = split_list(resolved ? resolved->address : "");
   if (addresses.size() < 2) return std::nullopt;
   Clients clients;
-  for (const std::string& address : addresses)
-    clients.push_back(
-        std::make_unique<tcp::ControlClient>(address, resolved->credentials_directory));
-  ControlResponses responses = query_all_devices(clients, timeout);
+  ControlResponses responses;
+  // A map may name further devices.
+  while (clients.size() < addresses.size()) {
+    while (clients.size() < addresses.size()) {
+      clients.push_back(std::make_unique<tcp::ControlClient>(addresses[clients.size()],
+                                                             resolved->credentials_directory));
+    }
+    responses = query_all_devices(clients, timeout);
+    if (const ShardMap* const map = find_newest_map(responses))
+      addresses = map->extend_addresses(std::move(addresses));
+  }
   DeviceSetStatus status;
   status.is_redundant = confirm_redundancy(clients, timeout, responses);
+  if (const ShardMap* const map = find_newest_map(responses)) {
+    status.map = *map;
+    addresses = map->extend_addresses(std::move(addresses));
+    addresses.resize(map->device_count);
+    responses.resize(addresses.size());
+  }
   for (std::size_t index = 0; index < addresses.size(); ++index) {
     const std::optional<ControlResponse>& response = responses[index];
     DeviceStatus& device = status.devices.emplace_back(DeviceStatus{addresses[index]});
@@ -108,13 +123,17 @@ std::optional<DeviceSetStatus> query_devices(const PoolLocation& location, Durat
               true,
               static_cast<std::uint32_t>(report.replicas.size()),
               report.is_etcd_member_current,
-              report.store_digest != 0};
+              report.store_digest != 0,
+              report.available_bytes};
+    status.address_digest = report.address_digest;
   }
-  if (const ShardMap* const map = find_newest_map(responses))
-    describe_shards(responses, *map, status);
+  if (!status.map) return status;
+  describe_shards(responses, *status.map, status);
+  for (std::size_t index = 0; index < addresses.size(); ++index)
+    status.devices[index].state = status.map->devices[index].state;
   status.is_settled =
       (addresses.size() < kMinReplicatedDeviceCount ? status.is_available : status.is_redundant) &&
-      is_etcd_complete(responses);
+      is_etcd_complete(responses, *status.map);
   return status;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/fabric/shard/shard_map.h"
 #include "rackpool/types.h"
 
 namespace rackpool::device {
@@ -21,8 +22,15 @@ struct DeviceStatus {
   std::uint32_t replica_count = 0;
   bool has_etcd_member = false;
   bool reaches_etcd = false;
+  std::uint64_t available_bytes = 0;
+  // In the map.
+  DeviceState state = DeviceState::serving;
 
-  [[nodiscard]] const char* get_state_name() const { return is_serving ? "serving" : "failed"; }
+  // A drained device may be stopped, and then has not failed.
+  [[nodiscard]] std::string_view get_state_name() const {
+    if (!is_serving && state != DeviceState::drained) return "failed";
+    return state == DeviceState::serving ? "serving" : "draining";
+  }
 };
 
 struct DeviceSetStatus {
@@ -39,6 +47,9 @@ struct DeviceSetStatus {
   std::vector<std::uint32_t> lost_shards;
   // Without one, all shards may still be found lost, and the pool is then replaced.
   bool has_running_shard = false;
+  // The newest that a device has sent, and that of DeviceReport.
+  std::optional<ShardMap> map;
+  std::uint64_t address_digest = 0;
 };
 
 [[nodiscard]] bool is_device_responding(const std::string& address,

@@ -24,6 +24,10 @@ class EtcdMapStore final : public MapStore {
   [[nodiscard]] Result<StoredValue> compare_and_swap(const RackView& view,
                                                      const StoredValue& expected,
                                                      const std::string& bytes) override;
+  // For the thread of the calls, with one for each device of their views.
+  void set_addresses(std::vector<DeviceAddress> addresses) {
+    options_.addresses = std::move(addresses);
+  }
   // Every call fails during an injected cut. Thread-safe.
   void set_cut(bool is_cut) { is_cut_.store(is_cut); }
 
@@ -31,7 +35,7 @@ class EtcdMapStore final : public MapStore {
   // Selects the client's endpoints, and returns the key.
   [[nodiscard]] std::string prepare_call(const RackView& view);
 
-  const EtcdMapStoreOptions options_;
+  EtcdMapStoreOptions options_;
   EtcdClient client_;
   std::atomic<bool> is_cut_{false};
 };

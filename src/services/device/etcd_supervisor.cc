@@ -30,7 +30,8 @@ std::size_t count_reports(const RackView& view, Predicate predicate) {
 
 bool is_first_spare(const RackView& view) {
   return count_reports(view, [&](const DeviceReport& report) {
-           return report.device < view.own_device && !report.has_etcd_member;
+           return report.device < view.own_device && !report.has_etcd_member &&
+                  !view.is_drained(report.device);
          }) == 0;
 }
 
@@ -110,8 +111,8 @@ std::vector<std::string> list_etcd_endpoints(const RackView& view,
                                              const std::vector<DeviceAddress>& addresses) {
   std::vector<std::string> endpoints;
   const bool has_current_member = count_reports(view, &DeviceReport::is_etcd_member_current) != 0;
-  for (std::size_t step = 0; step < addresses.size(); ++step) {
-    const std::size_t device = (to_integer(view.own_device) + step) % addresses.size();
+  for (std::size_t step = 0; step < view.get_device_count(); ++step) {
+    const std::size_t device = (to_integer(view.own_device) + step) % view.get_device_count();
     if (const auto& report = view.reports[device];
         report && (has_current_member ? report->is_etcd_member_current : report->has_etcd_member) &&
         report->generation.number == view.get_own_report().generation.number) {
@@ -185,8 +186,10 @@ void EtcdSupervisor::adopt_generation(const RackView& view, const EtcdGeneration
   if (std::ranges::count(generation.founder_ids, view.get_own_report().process_id) == 0) return;
   std::vector<std::string> peer_urls;
   peer_urls.reserve(generation.founder_ids.size());
-  for (std::size_t device = 0; device < generation.founder_ids.size(); ++device)
-    peer_urls.push_back(options_.addresses.at(device).get_etcd_peer_url());
+  for (std::size_t device = 0; device < generation.founder_ids.size(); ++device) {
+    if (generation.founder_ids[device] != 0)
+      peer_urls.push_back(options_.addresses.at(device).get_etcd_peer_url());
+  }
   if (const Status status = start_member(peer_urls, std::nullopt); !status)
     spdlog::error("cannot start etcd: {}", status.error().message);
 }
@@ -212,9 +215,12 @@ void EtcdSupervisor::declare_generation_if_needed(const RackView& view) {
   // The low half distinguishes the generations of two processes of device 0.
   EtcdGeneration generation{((generation_.number >> 32) + 1) << 32 |
                             get_system_runtime().get_random() >> 32};
-  for (std::size_t device = 0; device < std::min(kEtcdMemberCount, view.get_device_count());
-       ++device)
-    generation.founder_ids.push_back(get_checked(view.reports[device]).process_id);
+  for (std::uint32_t id = 0, count = 0; id < view.get_device_count() && count < kEtcdMemberCount;
+       ++id) {
+    const bool is_founder = !view.is_drained(DeviceId{id});
+    generation.founder_ids.push_back(is_founder ? get_checked(view.reports[id]).process_id : 0);
+    count += is_founder;
+  }
   adopt_generation(view, generation);
 }
 
@@ -227,6 +233,11 @@ bool EtcdSupervisor::has_member_failed(const RackView& view, const EtcdMember& m
     return device < report.silence_ms.size() &&
            std::chrono::milliseconds(report.silence_ms[device]) >= kMemberFailureTimeout;
   };
+  if (device < view.get_device_count() &&
+      view.is_drained(DeviceId{static_cast<std::uint32_t>(device)}) &&
+      count_reports(view, &DeviceReport::is_etcd_member_current) >= kEtcdMemberCount) {
+    return true;
+  }
   return reports_silence(view.get_own_report()) && count_reports(view, reports_silence) >= 2;
 }
 
@@ -287,7 +298,8 @@ void EtcdSupervisor::check_member(const RackView& view) {
   if (is_current) learner_id_.reset();
 }
 
-void EtcdSupervisor::run_step(const RackView& view) {
+void EtcdSupervisor::run_step(const RackView& view, std::vector<DeviceAddress> addresses) {
+  options_.addresses = std::move(addresses);
   if (const std::lock_guard lock(mutex_); is_paused_) {
     return;
   } else if (member_ && member_.try_reap()) {
@@ -295,13 +307,16 @@ void EtcdSupervisor::run_step(const RackView& view) {
     next_join_time_ = clock_.get_time() + kJoinInterval;
   }
   for (const std::optional<DeviceReport>& report : view.reports) {
-    if (report && report->generation.number > generation_.number)
+    if (report && report->generation.number > generation_.number &&
+        report->generation.founder_ids.size() <= options_.addresses.size()) {
       return adopt_generation(view, report->generation);
+    }
   }
-  if (view.own_device == DeviceId{0}) declare_generation_if_needed(view);
+  if (view.own_device == view.find_first_device()) declare_generation_if_needed(view);
   if (member_ && clock_.get_time() >= next_check_time_) check_member(view);
   // Two running members are a quorum, and tell a cut device from a silent one.
-  if (member_ || view.get_own_report().store_digest == 0 || clock_.get_time() < next_join_time_ ||
+  if (member_ || !view.get_own_report().has_adopted_map || view.is_drained(view.own_device) ||
+      view.get_own_report().store_digest == 0 || clock_.get_time() < next_join_time_ ||
       count_reports(view, &DeviceReport::has_etcd_member) < 2) {
     return;
   }

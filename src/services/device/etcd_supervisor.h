@@ -4,7 +4,8 @@
 // 1. A member starts empty, and under an id that has never run. So none votes from an old disk.
 // 2. While the cluster has a quorum, a device without a member replaces its own previous member, or
 //    that of a silent device.
-// 3. Otherwise device 0 declares a new generation, which needs a report of every device. Each
+// 3. Otherwise the first device declares a new generation, which needs a report of every device.
+// Each
 //    generation has its own key, which the controller fills from the devices' own maps.
 // 4. The cluster has at most three voters. A member joins as a learner, of which etcd allows one,
 // so
@@ -49,7 +50,8 @@ class EtcdSupervisor {
  public:
   EtcdSupervisor(EtcdSupervisorOptions options, Clock& clock);
 
-  void run_step(const RackView& view);
+  // `addresses` has one for each device of `view`.
+  void run_step(const RackView& view, std::vector<DeviceAddress> addresses);
   // Sets `generation`, `has_etcd_member` and `is_etcd_member_current`. A learner is not reported.
   void add_to_report(DeviceReport& report) const;
   // Stops or continues the member, for an injected cut.
@@ -60,14 +62,15 @@ class EtcdSupervisor {
   void declare_generation_if_needed(const RackView& view);
   void check_member(const RackView& view);
   [[nodiscard]] Status join_cluster(const RackView& view);
-  // Returns whether the device of `member` is silent towards this device and another one.
+  // Returns whether the device of `member` is silent towards this device and another one, or is
+  // drained while all members run.
   [[nodiscard]] bool has_member_failed(const RackView& view, const EtcdMember& member) const;
   // `learner_id` is nullopt for a founder.
   [[nodiscard]] Status start_member(const std::vector<std::string>& peer_urls,
                                     std::optional<std::string> learner_id);
   void stop_member();
 
-  const EtcdSupervisorOptions options_;
+  EtcdSupervisorOptions options_;
   Clock& clock_;
   EtcdClient client_;
   // It reaches only this device's member.

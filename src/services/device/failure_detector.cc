@@ -50,22 +50,50 @@ bool exclude_worst_device(const RackView& view, const std::vector<std::size_t>& 
 std::vector<std::size_t> count_members(const ShardMap& map) {
   std::vector<std::size_t> member_counts(map.device_count);
   for (const ReplicaChain& chain : map.chains) {
-    for (const ChainMember& member : {chain.head, chain.tail}) {
+    for (const ChainMember& member : chain.list_members()) {
       if (member.exists() && !chain.is_lost) ++member_counts.at(to_integer(member.device));
     }
   }
   return member_counts;
 }
 
+bool RackView::is_drained(DeviceId device) const {
+  const DeviceReport* source = &get_own_report();
+  for (const std::optional<DeviceReport>& report : reports) {
+    if (report && !get_own_report().has_adopted_map && report->map_version > source->map_version)
+      source = &*report;
+  }
+  return to_integer(device) < source->device_states.size() &&
+         source->device_states[to_integer(device)] == DeviceState::drained;
+}
+
+RackView RackView::omit_drained_peers() const {
+  RackView view = *this;
+  for (std::uint32_t id = 0; id < get_device_count(); ++id) {
+    if (DeviceId{id} != own_device && is_drained(DeviceId{id})) view.reports[id].reset();
+  }
+  return view;
+}
+
+DeviceId RackView::find_first_device() const {
+  std::uint32_t id = 0;
+  while (is_drained(DeviceId{id})) ++id;
+  return DeviceId{id};
+}
+
 bool RackView::has_all_reports() const {
-  return std::ranges::all_of(reports, [](const auto& report) { return report.has_value(); });
+  for (std::uint32_t id = 0; id < reports.size(); ++id) {
+    if (!reports[id] && !is_drained(DeviceId{id})) return false;
+  }
+  return true;
 }
 
 std::optional<std::vector<bool>> select_live_devices(const RackView& view, const ShardMap& map) {
   std::vector<bool> is_live(view.reports.size());
   for (std::size_t device = 0; device < is_live.size(); ++device) {
     const std::optional<DeviceReport>& report = view.reports[device];
-    is_live[device] = !is_silent_towards_all(view, device) && !(report && report->is_isolated);
+    is_live[device] = !is_silent_towards_all(view, device) && !(report && report->is_isolated) &&
+                      map.devices.at(device).state != DeviceState::drained;
   }
   const std::vector<std::size_t> member_counts = count_members(map);
   while (exclude_worst_device(view, member_counts, is_live)) {
@@ -80,9 +108,10 @@ std::optional<std::vector<bool>> select_live_devices(const RackView& view, const
 
 FailureDetector::FailureDetector(DeviceId own_device, std::uint32_t device_count, Clock& clock)
     : own_device_(own_device),
+      listed_device_count_(device_count),
       clock_(clock),
       last_count_time_(clock.get_time()),
-      peers_(device_count) {}
+      peers_(kMaxDeviceCount) {}
 
 void FailureDetector::count_elapsed_time(const shard::NodeTraffic& traffic) {
   const std::lock_guard lock(mutex_);
@@ -106,7 +135,7 @@ void FailureDetector::update_isolation(Duration step) {
   state.poll_count = poll_count == 0 ? 0 : state.poll_count + poll_count;
   state.period_count = poll_count == 0 ? 0 : state.period_count + 1;
   state.is_isolated |=
-      state.period_count >= kIsolationPeriodCount && state.poll_count >= 2 * peers_.size();
+      state.period_count >= kIsolationPeriodCount && state.poll_count >= 2 * known_device_count_;
 }
 
 std::uint64_t FailureDetector::begin_heartbeat() {
@@ -117,6 +146,7 @@ std::uint64_t FailureDetector::begin_heartbeat() {
 void FailureDetector::record_response(std::uint64_t heartbeat_number, DeviceReport report) {
   const std::lock_guard lock(mutex_);
   Peer& peer = peers_.at(to_integer(report.device));
+  known_device_count_ = std::max(known_device_count_, report.device_states.size());
   if (peer.report && report.poll_count > peer.report->poll_count)
     isolation_.period_poll_count += report.poll_count - peer.report->poll_count;
   peer = {{}, std::move(report), heartbeat_number};
@@ -142,6 +172,9 @@ RackView FailureDetector::get_view(DeviceReport own_report) const {
     view.reports.push_back(peer.silence < kFailureTimeout ? peer.report : std::nullopt);
     own_report.silence_ms.push_back(peer.silence / std::chrono::milliseconds(1));
   }
+  view.reports.resize(own_report.device_states.size() > to_integer(own_device_)
+                          ? own_report.device_states.size()
+                          : listed_device_count_);
   view.reports[to_integer(own_device_)] = std::move(own_report);
   return view;
 }

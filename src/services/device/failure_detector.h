@@ -31,6 +31,11 @@ struct RackView {
   [[nodiscard]] const DeviceReport& get_own_report() const {
     return get_checked(get_report(own_device));
   }
+  // By the adopted map, or else by the newest that a report names. No device waits for such a one.
+  [[nodiscard]] bool is_drained(DeviceId device) const;
+  [[nodiscard]] RackView omit_drained_peers() const;
+  // The first that is not drained.
+  [[nodiscard]] DeviceId find_first_device() const;
   [[nodiscard]] bool has_all_reports() const;
 };
 
@@ -46,6 +51,7 @@ struct RackView {
 // Thread-safe.
 class FailureDetector {
  public:
+  // A view has `device_count` devices until this one has a map.
   FailureDetector(DeviceId own_device, std::uint32_t device_count, Clock& clock);
 
   // To be called every kHeartbeatInterval. Time during which this process did not run counts
@@ -80,12 +86,14 @@ class FailureDetector {
   void update_isolation(Duration step);
 
   const DeviceId own_device_;
+  const std::uint32_t listed_device_count_;
   Clock& clock_;
   mutable std::mutex mutex_;
   TimePoint last_count_time_;
   std::uint64_t heartbeat_count_ = 0;
   std::uint64_t poll_count_ = 0;
   Isolation isolation_;
+  std::size_t known_device_count_ = listed_device_count_;
   std::vector<Peer> peers_;
 };
 

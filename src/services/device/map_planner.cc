@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "services/device/device_status.h"
+#include "services/device/move_planner.h"
 
 namespace rackpool::device {
 
@@ -31,6 +32,12 @@ bool MapPlanner::has_ended(const ChainMember& member) const {
 bool MapPlanner::should_remove(const ChainMember& member, const ChainMember& survivor) const {
   return member.exists() && survivor.device == view_.own_device && is_running(survivor) &&
          (!is_live_[to_integer(member.device)] || has_ended(member));
+}
+
+bool MapPlanner::can_take_replica(DeviceId device) const {
+  const std::optional<DeviceReport>& report = view_.get_report(device);
+  return is_live_[to_integer(device)] && report && report->has_space &&
+         map_.get_device_state(device) == DeviceState::serving;
 }
 
 bool MapPlanner::have_complete_members_ended(const ReplicaChain& chain) const {
@@ -68,16 +75,26 @@ ShardMap MapPlanner::apply_observations() const {
       const ReplicaReport& replica = *view_.get_report(member.device)->find_replica(member.replica);
       return replica.term == chain.term && replica.is_copy_complete;
     };
+    const ChainMember& feeder = chain.replaces_head ? chain.tail : chain.head;
     if (chain.tail.exists() && !chain.is_tail_complete &&
         (reports_copy(chain.head) || reports_copy(chain.tail))) {
       std::ignore = next.complete_tail(shard, chain.term);
+    } else if (feeder.device == view_.own_device && is_running(feeder) &&
+               reports_copy(chain.joiner)) {
+      std::ignore = next.finish_move(shard, chain.term);
     } else if (should_remove(chain.tail, chain.head)) {
       std::ignore = next.remove_member(shard, chain.tail.replica);
     } else if (chain.is_tail_complete && should_remove(chain.head, chain.tail)) {
       std::ignore = next.remove_member(shard, chain.head.replica);
+    } else if (should_remove(chain.joiner, feeder)) {
+      std::ignore = next.remove_member(shard, chain.joiner.replica);
     } else if (have_complete_members_ended(chain) && !find_restorable_member(chain)) {
       std::ignore = next.mark_lost(shard);
     }
+  }
+  for (std::uint32_t id = 0; id < map_.device_count; ++id) {
+    if (const auto& [address, state] = map_.devices[id]; state == DeviceState::draining)
+      std::ignore = next.change_device(DeviceId{id}, {address, DeviceState::drained});
   }
   return next;
 }
@@ -86,8 +103,7 @@ std::optional<DeviceId> MapPlanner::select_tail_device(
     ShardId shard, const std::vector<std::size_t>& member_counts, bool uses_any_device) const {
   const DeviceId head_device = map_.get_chain(shard).head.device;
   const auto is_eligible = [&](DeviceId device) {
-    const std::optional<DeviceReport>& report = view_.get_report(device);
-    return device != head_device && is_live_[to_integer(device)] && report && report->has_space;
+    return device != head_device && can_take_replica(device);
   };
   for (const DeviceId device : map_.get_preferred_devices(shard)) {
     if (is_eligible(device)) return device;
@@ -127,6 +143,17 @@ std::vector<ReplicaPlan> MapPlanner::plan_replicas(bool uses_any_device) const {
     }
   }
   return plans;
+}
+
+std::optional<ReplicaPlan> MapPlanner::plan_move() const {
+  std::vector<bool> has_space(map_.device_count);
+  for (std::uint32_t id = 0; id < map_.device_count; ++id)
+    has_space[id] = can_take_replica(DeviceId{id});
+  const std::optional<Move> move = select_move(map_, view_.own_device, has_space);
+  if (!move) return std::nullopt;
+  const ReplicaChain& chain = map_.get_chain(move->shard);
+  if (!is_running(chain.head) || !is_running(chain.tail)) return std::nullopt;
+  return ReplicaPlan{move->shard, ReplicaPlan::Role::joiner, move->leaving};
 }
 
 // A device with an old disk may have a map of an earlier pool, whose versions are unrelated.

@@ -9,11 +9,11 @@ namespace rackpool::device {
 
 // A replica that the planning device should add.
 struct ReplicaPlan {
-  enum class Role { first_head, restored_head, tail };
+  enum class Role { first_head, restored_head, tail, joiner };
 
   ShardId shard{};
   Role role{};
-  // The saved replica of a restored head.
+  // The saved replica of a restored head, or the one that a joiner replaces.
   ReplicaId previous = ReplicaId::none;
 
   friend bool operator==(const ReplicaPlan&, const ReplicaPlan&) = default;
@@ -27,10 +27,11 @@ class MapPlanner {
       : view_(view), map_(map), is_live_(is_live) {}
 
   // Returns the map after each transition that needs no new replica: failovers, completed copies
-  // and lost shards.
+  // and drains, and lost shards.
   [[nodiscard]] ShardMap apply_observations() const;
   // Without `uses_any_device`, a shard's second copy goes only to one of its preferred devices.
   [[nodiscard]] std::vector<ReplicaPlan> plan_replicas(bool uses_any_device) const;
+  [[nodiscard]] std::optional<ReplicaPlan> plan_move() const;
 
  private:
   // The report of a device that has adopted exactly `map_`, or null.
@@ -39,6 +40,7 @@ class MapPlanner {
   // A proof, unlike a silence.
   [[nodiscard]] bool has_ended(const ChainMember& member) const;
   [[nodiscard]] bool should_remove(const ChainMember& member, const ChainMember& survivor) const;
+  [[nodiscard]] bool can_take_replica(DeviceId device) const;
   [[nodiscard]] bool have_complete_members_ended(const ReplicaChain& chain) const;
   // Returns the complete member whose saved memory is the most recent.
   [[nodiscard]] std::optional<ChainMember> find_restorable_member(const ReplicaChain& chain) const;

@@ -9,7 +9,7 @@ namespace rackpool::device {
 const ShardMap* find_newest_map(const ControlResponses& responses) {
   const ShardMap* newest_map = nullptr;
   for (const std::optional<ControlResponse>& response : responses) {
-    if (response && response->map && response->map->device_count == responses.size() &&
+    if (response && response->map &&
         (newest_map == nullptr || response->map->version > newest_map->version)) {
       newest_map = &*response->map;
     }
@@ -18,7 +18,8 @@ const ShardMap* find_newest_map(const ControlResponses& responses) {
 }
 
 bool is_member_running(const ControlResponses& responses, const ChainMember& member) {
-  const std::optional<ControlResponse>& response = responses.at(to_integer(member.device));
+  if (to_integer(member.device) >= responses.size()) return false;
+  const std::optional<ControlResponse>& response = responses[to_integer(member.device)];
   return response && response->report.find_replica(member.replica) != nullptr;
 }
 
@@ -33,16 +34,19 @@ std::optional<bool> RedundancyCheck::add_round(const ControlResponses& responses
   const ShardMap* const map = find_newest_map(responses);
   if (map == nullptr || !map->is_redundant() || !is_pool_available(responses, *map)) return false;
   std::vector<const DeviceReport*> reports;
+  std::vector<DeviceId> member_devices;
   const std::vector<std::size_t> member_counts = count_members(*map);
-  for (std::size_t device = 0; device < responses.size(); ++device) {
+  for (std::size_t device = 0; device < std::min(responses.size(), member_counts.size());
+       ++device) {
     if (member_counts[device] != 0 && responses[device])
-      reports.push_back(&get_checked(responses[device]).report);
+      member_devices.push_back(
+          reports.emplace_back(&get_checked(responses[device]).report)->device);
   }
   // One period also follows the last polls of any wait.
   const auto may_be_isolated = [](const DeviceReport* report) {
     return report->is_isolated || report->unreached_period_count > 1;
   };
-  if (std::exchange(map_version_, map->version) != map->version ||
+  if (std::exchange(member_devices_, member_devices) != member_devices ||
       std::ranges::any_of(reports, may_be_isolated)) {
     is_second_phase_ = false;
     heartbeat_counts_.clear();

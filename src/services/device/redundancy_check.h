@@ -18,7 +18,7 @@ namespace rackpool::device {
 // By device id. A device that has not responded has nullopt.
 using ControlResponses = std::vector<std::optional<ControlResponse>>;
 
-// Returns null if no response has a map for that many devices.
+// Returns null if no response has a map.
 [[nodiscard]] const ShardMap* find_newest_map(const ControlResponses& responses);
 [[nodiscard]] bool is_member_running(const ControlResponses& responses, const ChainMember& member);
 // Whether every shard has a head, and all its members run.
@@ -30,7 +30,8 @@ class RedundancyCheck {
   [[nodiscard]] std::optional<bool> add_round(const ControlResponses& responses);
 
  private:
-  std::uint64_t map_version_ = 0;
+  // A move changes the map, but restarts the check only if it changes these.
+  std::vector<DeviceId> member_devices_;
   bool is_second_phase_ = false;
   // Each device's `heartbeat_count` in the first round of the current phase.
   std::vector<std::uint64_t> heartbeat_counts_;

@@ -270,8 +270,7 @@ std::vector<fs::path> ReplicaFiles::list_stale_paths() const {
 Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
     const ShardMap& map, ShardId shard, ReplicaId replica) const {
   // A tmpfs may be as large as all memory, so the allocation itself would invoke the OOM killer.
-  std::uint64_t required_bytes = 0;
-  for (const PoolRange& range : map.list_ranges(shard)) required_bytes += range.size;
+  const std::uint64_t required_bytes = map.get_replica_bytes(shard);
   if (const std::uint64_t available_bytes = read_available_memory_bytes();
       required_bytes > available_bytes) {
     return make_error(ErrorCode::full, concatenate("it needs ", format_size(required_bytes),

@@ -12,6 +12,8 @@ namespace {
 std::string describe_chain(const ReplicaChain& chain) {
   if (chain.is_lost) return "lost";
   std::string text = fmt::format("head on device {}", to_integer(chain.head.device));
+  if (chain.joiner.exists())
+    text += fmt::format(", joiner on device {}", to_integer(chain.joiner.device));
   if (!chain.tail.exists()) return text + ", no tail";
   return text + fmt::format(", {} tail on device {}",
                             chain.is_tail_complete ? "complete" : "incomplete",
@@ -35,8 +37,10 @@ bool may_exclude_copy(const ShardMap& previous, const ShardMap& map,
   return std::ranges::any_of(server.list_replicas(), [&](const shard::ReplicaStatus& status) {
     const ReplicaChain& before = previous.get_chain(status.shard);
     const ReplicaChain& after = map.get_chain(status.shard);
-    const bool has_only_gained_member = after.term == before.term + 1 && !before.tail.exists() &&
-                                        (before.term == 0 || before.head == after.head);
+    const bool has_only_gained_member =
+        after.term == before.term + 1 &&
+        (after.joiner.exists() ||
+         (!before.tail.exists() && (before.term == 0 || before.head == after.head)));
     return after.head.replica == status.replica && after.term != before.term &&
            !has_only_gained_member;
   });
@@ -52,9 +56,8 @@ ShardHost::ShardHost(ShardHostOptions options)
     spdlog::warn("{} counts as lost: its session record is newer or missing", path.native());
   std::optional<ShardMap> map = files_.load_map();
   if (std::optional<ShardMap> persisted = map_file_.get_map();
-      persisted && persisted->device_count == options_.device_count &&
-      (!map || (persisted->geometry.pool_id == map->geometry.pool_id &&
-                persisted->version > map->version))) {
+      persisted && (!map || (persisted->geometry.pool_id == map->geometry.pool_id &&
+                             persisted->version > map->version))) {
     map = std::move(*persisted);
   }
   if (map) {
@@ -105,14 +108,17 @@ void ShardHost::adopt_map(const ShardMap& map) {
 void ShardHost::adopt_peer_map(const ShardMap& map) {
   // Of two first adoptions that race, the later one at worst restarts the process.
   const State state = get_state();
-  if (map.device_count == options_.device_count &&
-      (state.server == nullptr || state.map->geometry.pool_id == map.geometry.pool_id)) {
+  if (state.server == nullptr || state.map->geometry.pool_id == map.geometry.pool_id)
     adopt_map(map);
-  }
 }
 
 Result<ShardMap> ShardHost::create_map() {
-  return create_shard_map(options_.pool, options_.device_count);
+  const std::shared_ptr<const ShardMap> previous_map = get_map();
+  RACKPOOL_ASSIGN(map, create_shard_map(options_.pool, previous_map ? previous_map->device_count
+                                                                    : options_.device_count));
+  for (std::uint32_t id = 0; previous_map && id < map.device_count; ++id)
+    map.devices[id] = previous_map->devices[id];
+  return map;
 }
 
 Result<ReplicaId> ShardHost::add_replica(const ReplicaPlan& plan) {
@@ -125,8 +131,9 @@ Result<ReplicaId> ShardHost::add_replica(const ReplicaPlan& plan) {
                       : files_.create_replica(*state.map, plan.shard, replica));
   if (options_.reset_count != nullptr)
     memory->publisher = {local::get_term_word(memory->get_address()), *options_.reset_count};
-  auto origin =
-      plan.role == Role::tail ? shard::ReplicaOrigin::empty : shard::ReplicaOrigin::restored;
+  auto origin = plan.role == Role::tail || plan.role == Role::joiner
+                    ? shard::ReplicaOrigin::empty
+                    : shard::ReplicaOrigin::restored;
   if (plan.role == Role::first_head) {
     origin = shard::ReplicaOrigin::initial;
     RACKPOOL_TRY(fill_initial_memory(*state.map, plan.shard, memory->get_address()));
@@ -169,6 +176,7 @@ std::shared_ptr<const ShardMap> ShardHost::add_to_report(DeviceReport& report) c
   if (!state.map) return nullptr;
   report.pool_id = state.map->geometry.pool_id;
   report.map_version = state.map->version;
+  report.device_states = state.map->list_device_states();
   report.saved_replicas = std::move(state.saved_replicas);
   report.has_adopted_map = state.server != nullptr;
   if (state.server == nullptr) return nullptr;

@@ -15,6 +15,7 @@
 #include "services/device/reset_counter.h"
 #include "services/device/shard_host.h"
 #include "services/pool_process/device_server.h"
+#include "services/support/cgroup_limit.h"
 #include "services/support/files.h"
 
 namespace rackpool::device {
@@ -58,6 +59,8 @@ class RunningDevice final : public DeviceProcess {
   ~RunningDevice() override {
     for (std::jthread& thread : threads_) thread.request_stop();
     threads_.clear();
+    for (std::jthread& thread : peer_threads_) thread.request_stop();
+    peer_threads_.clear();
     server_.reset();
   }
 
@@ -74,11 +77,11 @@ class RunningDevice final : public DeviceProcess {
         .reset_count = reset_counter_ ? &reset_counter_->get_count() : nullptr,
         .start_server = [this](const ShardMap& map) -> auto& { return server_->start_shards(map); },
         .on_pool_replaced = std::move(on_pool_replaced)});
-    controller_ = std::make_unique<Controller>(*store_, *host_, clock_);
+    controller_ =
+        std::make_unique<Controller>(*store_, *host_, clock_, addresses_.at(settings_.device_id));
     RACKPOOL_ASSIGN(server,
                     tcp::DeviceServer::start(
                         {.device = identity_.device,
-                         .device_addresses = addresses_,
                          .listen_address = settings_.listen_address,
                          .credentials_directory = settings_.credentials_directory,
                          .thread_count = settings_.pool_thread_count,
@@ -141,11 +144,57 @@ class RunningDevice final : public DeviceProcess {
   // `run_step` returns the delay until its next call.
   template <typename Step>
   void start_thread(const char* name, Step run_step) {
-    threads_.emplace_back(
+    start_thread(threads_, name, std::move(run_step));
+  }
+  template <typename Step>
+  void start_thread(std::vector<std::jthread>& threads, const char* name, Step run_step) {
+    threads.emplace_back(
         [this, run_step = std::move(run_step)](const std::stop_token& stop) mutable {
           while (!stop.stop_requested()) clock_.sleep_for(run_step(), stop);
         });
-    pthread_setname_np(threads_.back().native_handle(), name);
+    pthread_setname_np(threads.back().native_handle(), name);
+  }
+
+  // The settings' addresses, and then those that only the map has.
+  [[nodiscard]] std::vector<std::string> list_addresses() const {
+    const std::shared_ptr<const ShardMap> map = host_->get_map();
+    return map ? map->extend_addresses(addresses_) : addresses_;
+  }
+
+  [[nodiscard]] std::vector<DeviceAddress> list_etcd_addresses() const {
+    std::vector<DeviceAddress> addresses;
+    for (const std::string& text : list_addresses())
+      addresses.push_back(parse_device_address(text).value_or(DeviceAddress{}));
+    return addresses;
+  }
+
+  void update_peers() {
+    const RackView view = get_view();
+    std::vector<std::string> addresses = list_addresses();
+    for (std::uint32_t id = 0; id < addresses.size(); ++id) {
+      if (view.is_drained(DeviceId{id})) addresses[id].clear();
+    }
+    server_->set_peer_addresses(addresses);
+    for (; peer_count_ < addresses.size(); ++peer_count_) {
+      if (peer_count_ != settings_.device_id) start_heartbeats(DeviceId{peer_count_});
+    }
+  }
+
+  void start_heartbeats(DeviceId peer) {
+    start_thread(
+        peer_threads_, "device-peer",
+        [this, peer, last_problem = std::string(), address = std::string(),
+         client = std::unique_ptr<tcp::ControlClient>()]() mutable {
+          const std::vector<std::string> addresses = list_addresses();
+          if (to_integer(peer) >= addresses.size()) return kHeartbeatInterval;
+          if (std::exchange(address, addresses[to_integer(peer)]) != address || !client)
+            client = std::make_unique<tcp::ControlClient>(address, settings_.credentials_directory);
+          const Status status = exchange_heartbeat(peer, *client);
+          std::string problem = status ? "responds" : status.error().message;
+          if (problem != last_problem) spdlog::info("device {}: {}", to_integer(peer), problem);
+          last_problem = std::move(problem);
+          return !status && get_view().is_drained(peer) ? kHeartbeatTimeout : kHeartbeatInterval;
+        });
   }
 
   void start_threads() {
@@ -153,21 +202,18 @@ class RunningDevice final : public DeviceProcess {
       detector_.count_elapsed_time(host_->take_node_traffic());
       return kControllerInterval;
     });
-    for (std::uint32_t peer = 0; peer < addresses_.size(); ++peer) {
-      if (peer == settings_.device_id) continue;
-      start_thread("device-peer",
-                   [this, peer, last_problem = std::string(),
-                    client = std::make_unique<tcp::ControlClient>(
-                        addresses_[peer], settings_.credentials_directory)]() mutable {
-                     const Status status = exchange_heartbeat(DeviceId{peer}, *client);
-                     std::string problem = status ? "responds" : status.error().message;
-                     if (problem != last_problem) spdlog::info("device {}: {}", peer, problem);
-                     last_problem = std::move(problem);
-                     return kHeartbeatInterval;
-                   });
-    }
+    start_thread("device-peers", [this] {
+      update_peers();
+      return kHeartbeatInterval;
+    });
+    start_thread("device-memory", [this] {
+      available_bytes_.store(read_available_memory_bytes());
+      return Controller::kStorePollInterval;
+    });
     start_thread("device-control", [this] {
-      if (controller_->run_step(get_view())) return Duration();
+      const RackView view = get_view();
+      store_->set_addresses(list_etcd_addresses());
+      if (controller_->run_step(view)) return Duration();
       host_->remove_unused_files();
       return kControllerInterval;
     });
@@ -178,7 +224,8 @@ class RunningDevice final : public DeviceProcess {
     });
     if (!supervisor_) return;
     start_thread("device-etcd", [this] {
-      supervisor_->run_step(get_view());
+      const RackView view = get_view();
+      supervisor_->run_step(view, list_etcd_addresses());
       return kHeartbeatInterval;
     });
   }
@@ -186,6 +233,7 @@ class RunningDevice final : public DeviceProcess {
   // Invariants 3 and 4 of controller.h need this order.
   std::shared_ptr<const ShardMap> fill_report(DeviceReport& report) const {
     report = identity_;
+    report.available_bytes = available_bytes_.load();
     detector_.add_to_report(report);
     controller_->add_to_report(report);
     if (supervisor_) supervisor_->add_to_report(report);
@@ -201,6 +249,7 @@ class RunningDevice final : public DeviceProcess {
   [[nodiscard]] std::vector<std::byte> respond(Bytes request_bytes) const {
     const Result<ControlRequest> request = decode_request(request_bytes);
     if (!request) return {};
+    controller_->handle_request(*request);
     ControlResponse response;
     const std::shared_ptr<const ShardMap> map = fill_report(response.report);
     if (map && (map->geometry.pool_id != request->pool_id || map->version > request->map_version))
@@ -220,13 +269,15 @@ class RunningDevice final : public DeviceProcess {
         client.call(encode_request(request), kHeartbeatTimeout).and_then(decode_response));
     if (response.report.device != peer ||
         response.report.address_digest != identity_.address_digest ||
-        response.report.silence_ms.size() != addresses_.size()) {
+        response.report.silence_ms.size() != kMaxDeviceCount) {
       return make_error(
           ErrorCode::invalid_argument,
           "ignored, because its --device or --pool-address contradicts this device's");
     }
     detector_.record_response(heartbeat_number, std::move(response.report));
-    if (!response.map) return {};
+    if (!response.map || response.map->device_count <= settings_.device_id ||
+        get_view().is_drained(peer))
+      return {};
     const std::lock_guard lock(peer_map_mutex_);
     if (!peer_map_ || peer_map_->version < response.map->version)
       peer_map_ = std::move(response.map);
@@ -262,7 +313,11 @@ class RunningDevice final : public DeviceProcess {
   std::condition_variable_any peer_map_condition_;
   // The newest that a heartbeat has received since the last adoption.
   std::optional<ShardMap> peer_map_;
+  std::atomic<std::uint64_t> available_bytes_{read_available_memory_bytes()};
   std::vector<std::jthread> threads_;
+  // For the thread of `update_peers`.
+  std::vector<std::jthread> peer_threads_;
+  std::uint32_t peer_count_ = 0;
 };
 
 }  // namespace

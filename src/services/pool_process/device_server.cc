@@ -65,7 +65,7 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
       : options_(std::move(options)),
         data_loop_count_(options_.thread_count != 0 ? options_.thread_count : get_core_count()),
         handshake_loop_count_((data_loop_count_ + 1) / 2),
-        peer_ids_(options_.device_addresses.size()) {}
+        peer_ids_(kMaxDeviceCount) {}
 
   ~EpollDeviceServer() override {
     for (std::jthread& thread : threads_) thread.request_stop();
@@ -103,11 +103,17 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
     }
     start_thread("device-accept", [this] { accept_connection(); });
     start_thread("device-tick", [this] { run_tick(); });
-    for (std::size_t peer = 0; peer < peer_ids_.size(); ++peer) {
+    return {};
+  }
+
+  void set_peer_addresses(const std::vector<std::string>& addresses) override {
+    const std::lock_guard lock(peer_mutex_);
+    for (std::size_t peer = peer_addresses_.size(); peer < addresses.size(); ++peer) {
       if (peer != to_integer(options_.device))
         start_thread("device-connect", [this, peer] { maintain_peer_connections(peer); });
     }
-    return {};
+    peer_addresses_.resize(std::max(peer_addresses_.size(), addresses.size()));
+    std::ranges::copy(addresses, peer_addresses_.begin());
   }
 
   shard::ShardServer& start_shards(const ShardMap& map) override {
@@ -171,6 +177,10 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
 
   // Each peer has a thread, because the resolution of its name may block.
   void maintain_peer_connections(std::size_t peer) {
+    std::unique_lock lock(peer_mutex_);
+    const std::string address = peer_addresses_[peer];
+    lock.unlock();
+    if (address.empty()) return std::this_thread::sleep_for(kReconnectInterval);
     for (const MessageKind kind : {MessageKind::lease, MessageKind::shard}) {
       std::atomic<std::uint64_t>& id = peer_ids_[peer][kind == MessageKind::lease ? 1 : 0];
       if (const ConnectionPointer connection = connections_.find_connection(id.load())) {
@@ -178,8 +188,7 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
         continue;
       }
       id.store(connections_.add_connection(
-          std::make_shared<ServedConnection>(*client_context_,
-                                             resolve_endpoint(options_.device_addresses[peer])),
+          std::make_shared<ServedConnection>(*client_context_, resolve_endpoint(address)),
           select_loop(kind)));
     }
     std::this_thread::sleep_for(kReconnectInterval);
@@ -302,6 +311,9 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
   FileDescriptor listener_;
   ConnectionTable connections_;
   std::atomic<std::size_t> data_connection_count_{0};
+  // Guards `peer_addresses_`, and additions to `threads_`.
+  std::mutex peer_mutex_;
+  std::vector<std::string> peer_addresses_;
   // For each other device, the connection of the other shards and that of the root.
   std::vector<std::array<std::atomic<std::uint64_t>, 2>> peer_ids_;
   std::unique_ptr<shard::ShardServer> owned_shards_;

@@ -9,8 +9,6 @@ namespace rackpool::tcp {
 
 struct DeviceServerOptions {
   DeviceId device{};
-  // By device id.
-  std::vector<std::string> device_addresses;
   std::string listen_address;
   // A device also needs a node's identity, as the client of the other devices.
   std::filesystem::path credentials_directory;
@@ -29,6 +27,8 @@ class DeviceServer {
 
   // Call it once.
   [[nodiscard]] virtual shard::ShardServer& start_shards(const ShardMap& map) = 0;
+  // Connects to each other device, by device id, apart from those whose address is empty.
+  virtual void set_peer_addresses(const std::vector<std::string>& addresses) = 0;
   // An injected fault: the server discards the messages of those directions.
   virtual void set_cut(bool drops_incoming, bool drops_outgoing) = 0;
 };

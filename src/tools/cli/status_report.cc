@@ -93,6 +93,7 @@ Json make_devices_json(const daemon::RackLayout& rack,
     const device::DeviceStatus& device = devices->devices[id];
     list.push_back({{"id", id},
                     {"state", device.get_state_name()},
+                    {"is_drained", device.state == DeviceState::drained},
                     {"pid", get_process_id_json(rack.get_device(id))},
                     {"address", device.address},
                     {"replica_count", device.replica_count},
@@ -197,8 +198,10 @@ std::string format_device_table(const daemon::RackLayout& rack,
   for (std::uint32_t id = 0; id < devices.devices.size(); ++id) {
     const device::DeviceStatus& device = devices.devices[id];
     const std::optional<pid_t> pid = rack::find_process_id(rack.get_device(id));
-    TableRow& row = rows.emplace_back(TableRow{fmt::to_string(id), device.get_state_name(),
-                                               pid ? fmt::to_string(*pid) : "-", device.address});
+    TableRow& row = rows.emplace_back(TableRow{
+        fmt::to_string(id),
+        std::string(device.state == DeviceState::drained ? "drained" : device.get_state_name()),
+        pid ? fmt::to_string(*pid) : "-", device.address});
     if (!device.has_responded) continue;
     const char* const etcd_role = device.has_etcd_member ? "member" : "client";
     row.insert(row.end(), {fmt::to_string(device.replica_count),

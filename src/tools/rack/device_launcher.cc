@@ -7,6 +7,7 @@
 #include "core/base/errors.h"
 #include "core/base/text_list.h"
 #include "core/fabric/transport/tcp/endpoint.h"
+#include "core/pool/open_fabric.h"
 #include "services/daemon/pool_status.h"
 #include "services/device/device_status.h"
 #include "services/device/etcd_program.h"
@@ -82,6 +83,24 @@ Result<std::vector<std::string>> select_addresses(const Settings& settings) {
       status = check_ports_are_free(settings, addresses.back());
     }
     if (status) return addresses;
+  }
+  return tl::unexpected(status.error());
+}
+
+// Continues the pattern of `select_addresses`.
+Result<std::string> select_next_address(const Settings& settings,
+                                        const std::vector<std::string>& addresses) {
+  RACKPOOL_ASSIGN(first, daemon::parse_address(addresses.front()));
+  RACKPOOL_ASSIGN(last, daemon::parse_address(addresses.back()));
+  const std::string host =
+      first.host == last.host
+          ? last.host
+          : concatenate(first.host.substr(0, first.host.rfind('.') + 1), addresses.size() + 1);
+  Status status;
+  for (std::uint32_t step = host == last.host ? 1 : 0; step < 20; ++step) {
+    std::string address = concatenate(host, ":", last.port + step * device::kPortsPerDevice);
+    status = check_ports_are_free(settings, address);
+    if (status) return address;
   }
   return tl::unexpected(status.error());
 }
@@ -177,6 +196,40 @@ Status set_cut(const ProcessLayout& layout, std::string_view directions) {
   return process ? process->send_signal(daemon::kCutSignal) : Status{};
 }
 
+// The next device is the first that the published addresses lack, which an addition extends last.
+// Returns its settings.
+Result<Settings> start_next_device(const RackLayout& rack) {
+  Result<FileDescriptor> lock = lock_rack(rack);
+  RACKPOOL_TRY(lock);
+  RACKPOOL_ASSIGN(location, resolve_pool_location({rack.directory}));
+  const std::string& published_addresses = location.address;
+  const std::vector<std::string> addresses = split_list(published_addresses);
+  const auto id = static_cast<std::uint32_t>(addresses.size());
+  const ProcessLayout layout = rack.get_device(id);
+  const bool is_started = ::access(layout.get_lock_file().c_str(), F_OK) == 0;
+  RACKPOOL_ASSIGN(status, device::load_changeable_pool({rack.directory}));
+  if (id < 2 ||
+      list_local_devices(rack).size() < std::max<std::size_t>(id, status.devices.size())) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the pool has devices on other machines, so start the new one with 'rackpool "
+                      "pool', and pass its HOST:PORT");
+  }
+  if (id == kMaxDeviceCount)
+    return make_error(ErrorCode::full, concatenate("the pool already has the most devices, ", id));
+  RACKPOOL_ASSIGN(settings,
+                  daemon::load_settings(rack.get_device(is_started ? id : 0).get_settings_file()));
+  if (!is_started) {
+    RACKPOOL_ASSIGN(address, select_next_address(settings, addresses));
+    settings.listen_address = address;
+    settings.pool_address = concatenate(published_addresses, ",", address);
+    settings.device_id = id;
+    settings.device_count = id + 1;
+    RACKPOOL_TRY(create_process_files(layout, settings));
+  }
+  if (!find_process_id(layout)) RACKPOOL_TRY(spawn_devices(rack, {&id, 1}));
+  return std::move(settings);
+}
+
 }  // namespace
 
 Status resolve_device_settings(const RackLayout& rack, Settings& settings,
@@ -191,12 +244,19 @@ Status resolve_device_settings(const RackLayout& rack, Settings& settings,
     settings.device_count = count;
     return {};
   };
-  if (const std::size_t count = split_list(settings.pool_address).size();
-      reads_address_list && count > 1) {
-    RACKPOOL_TRY(take_count(count, "--pool-address (pool.address)"));
-  }
-  if (const std::optional<device::SavedPool> pool = find_device_pool(rack))
+  const std::size_t listed_count =
+      reads_address_list ? split_list(settings.pool_address).size() : 0;
+  const std::optional<device::SavedPool> pool = find_device_pool(rack);
+  // The settings may be older or newer than an addition of devices.
+  if (listed_count > 1) {
+    if (settings.device_count > 1 && settings.device_count < listed_count)
+      settings.device_count = listed_count;
+    RACKPOOL_TRY(take_count(listed_count, "--pool-address (pool.address)"));
+  } else if (pool) {
+    if (settings.device_count > 1)
+      settings.device_count = std::max(settings.device_count, pool->device_count);
     RACKPOOL_TRY(take_count(pool->device_count, "the existing pool"));
+  }
   if (settings.device_count == 1) {
     if (!has_device_memory(rack)) return {};
     return make_error(ErrorCode::conflict,
@@ -275,6 +335,19 @@ Status launch_device(RackChange& change, Settings settings, StartMode mode) {
     return replace_this_process(layout, make_device_arguments(rack, id));
   RACKPOOL_TRY(spawn_devices(rack, {&id, 1}));
   return {};
+}
+
+Result<DeviceId> add_local_device(const RackLayout& rack,
+                                  const device::ProgressHandler& report_progress) {
+  const PoolLocation location{rack.directory};
+  RACKPOOL_TRY(device::load_changeable_pool(location));
+  RACKPOOL_ASSIGN(settings, start_next_device(rack));
+  RACKPOOL_ASSIGN(id, device::add_device(location, settings.listen_address, report_progress));
+  Result<FileDescriptor> lock = lock_rack(rack);
+  RACKPOOL_TRY(lock);
+  if (split_list(read_pool_address(rack).value_or("")).size() == to_integer(id))
+    RACKPOOL_TRY(publish_pool_address(rack, settings.pool_address, settings.credentials_directory));
+  return id;
 }
 
 Status check_device_exists(const RackLayout& rack, std::uint32_t device_id) {

@@ -1,6 +1,7 @@
 // Starts the devices of a pool of several devices, and injects faults into them.
 #pragma once
 
+#include "services/device/device_changes.h"
 #include "tools/rack/launcher.h"
 #include "tools/rack/rack_change.h"
 
@@ -16,6 +17,11 @@ namespace rackpool::rack {
 [[nodiscard]] Result<PoolOptions> launch_all_devices(RackChange& change, daemon::Settings settings);
 // Starts only the device `settings.device_id` of those at `settings.pool_address`.
 [[nodiscard]] Status launch_device(RackChange& change, daemon::Settings settings, StartMode mode);
+
+// Starts one more device on this machine, which has all the others, and adds it to the pool. It
+// continues an addition that was interrupted instead, if there is one.
+[[nodiscard]] Result<DeviceId> add_local_device(const daemon::RackLayout& rack,
+                                                const device::ProgressHandler& report_progress);
 
 [[nodiscard]] std::vector<std::string> make_device_arguments(const daemon::RackLayout& rack,
                                                              std::uint32_t device_id);

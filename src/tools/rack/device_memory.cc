@@ -62,12 +62,15 @@ bool has_device_memory(const RackLayout& rack) {
 }
 
 std::optional<device::SavedPool> find_device_pool(const RackLayout& rack) {
+  std::optional<device::SavedPool> largest_pool;
   for (std::uint32_t id = 0; has_device_memory(rack) && id < daemon::kMaxDeviceCount; ++id) {
     for (const fs::path& directory : {rack.get_device_memory(id), rack.get_device_snapshot(id)}) {
-      if (auto pool = device::load_saved_pool(directory)) return pool;
+      const std::optional<device::SavedPool> pool = device::load_saved_pool(directory);
+      if (pool && (!largest_pool || pool->device_count > largest_pool->device_count))
+        largest_pool = pool;
     }
   }
-  return std::nullopt;
+  return largest_pool;
 }
 
 Status provide_device_memory(const RackLayout& rack, std::uint64_t required_bytes) {

@@ -9,7 +9,7 @@ namespace rackpool::rack {
 
 // Whether the rack has had a device since the last `down` without --keep-pool.
 [[nodiscard]] bool has_device_memory(const daemon::RackLayout& rack);
-// Returns the pool of the first device that has memory or a snapshot.
+// Returns the pool of the devices' memories and snapshots. Some may not know of an added device.
 [[nodiscard]] std::optional<device::SavedPool> find_device_pool(const daemon::RackLayout& rack);
 
 // Creates the directory for all devices, unless it exists: a tmpfs for root, and otherwise one in

@@ -72,7 +72,10 @@ class DeviceNetwork::Transport final : public shard::DeviceTransport {
   Transport(DeviceNetwork& network, DeviceId id) : network_(network), id_(id) {}
 
   void send_response(const shard::ReplyAddress& address, Bytes response) override {
-    network_.send_response(address.tag, {response.begin(), response.end()});
+    if (address.connection == 0)
+      return network_.send_response(address.tag, {response.begin(), response.end()});
+    network_.send_peer_response(id_, DeviceId{static_cast<std::uint32_t>(address.connection - 1)},
+                                response);
   }
   void send_peer_request(DeviceId device, ShardId, Bytes request) override {
     network_.send_peer_request(id_, device, {request.begin(), request.end()});
@@ -260,27 +263,37 @@ void DeviceNetwork::finish_call(std::uint64_t tag, Bytes response) {
   scheduler_.wake_all(&entry.mapped().task->ticket);
 }
 
-// A response may reach a later process of `source`, which a real connection cannot do.
+void DeviceNetwork::send_peer_message(DeviceId source, DeviceId destination,
+                                      std::function<void(shard::ShardServer&)> deliver) {
+  if (draw_loss()) return;
+  Duration& arrival_time = arrival_times_[{source, destination}];
+  arrival_time = std::max(arrival_time, scheduler_.get_time() + draw_latency());
+  schedule_action(
+      arrival_time - scheduler_.get_time(),
+      [this, destination, deliver = std::move(deliver)] {
+        if (get_device(destination).server) deliver(*get_device(destination).server);
+      },
+      [=, this] {
+        return is_output_blocked(source, false) || is_input_blocked(destination, false);
+      });
+}
+
+// The connection of a ReplyAddress is 0 for a node, and otherwise 1 + the peer's id.
 void DeviceNetwork::send_peer_request(DeviceId source, DeviceId destination,
                                       std::vector<std::byte> request) {
-  if (draw_loss()) return;
-  const auto send_message = [this](DeviceId from, DeviceId to, std::function<void()> action) {
-    Duration& arrival_time = arrival_times_[{from, to}];
-    arrival_time = std::max(arrival_time, scheduler_.get_time() + draw_latency());
-    schedule_action(arrival_time - scheduler_.get_time(), std::move(action), [this, from, to] {
-      return is_output_blocked(from, false) || is_input_blocked(to, false);
-    });
-  };
-  send_message(source, destination, [=, this, request = std::move(request)] {
-    shard::ShardServer* const server = get_device(destination).server.get();
-    if (server == nullptr) return;
-    VectorBuffer buffer;
-    buffer.bytes.resize(server->handle_request(request, {}, buffer).value());
-    if (draw_loss()) return;
-    send_message(destination, source, [=, this, response = std::move(buffer.bytes)] {
-      if (get_device(source).server) get_device(source).server->handle_peer_response(response);
-    });
-  });
+  send_peer_message(
+      source, destination, [=, this, request = std::move(request)](shard::ShardServer& server) {
+        VectorBuffer buffer;
+        if (const auto size = server.handle_request(request, {to_integer(source) + 1}, buffer))
+          send_peer_response(destination, source, Bytes(buffer.bytes).first(*size));
+      });
+}
+
+// It may reach a later process of `destination`, which a real connection cannot do.
+void DeviceNetwork::send_peer_response(DeviceId source, DeviceId destination, Bytes response) {
+  send_peer_message(source, destination,
+                    [bytes = std::vector(response.begin(), response.end())](
+                        shard::ShardServer& server) { server.handle_peer_response(bytes); });
 }
 
 }  // namespace rackpool::simulation

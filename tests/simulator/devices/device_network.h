@@ -118,6 +118,9 @@ class DeviceNetwork {
   void send_response(std::uint64_t tag, std::vector<std::byte> response);
   void finish_call(std::uint64_t tag, Bytes response);
   void send_peer_request(DeviceId source, DeviceId destination, std::vector<std::byte> request);
+  void send_peer_response(DeviceId source, DeviceId destination, Bytes response);
+  void send_peer_message(DeviceId source, DeviceId destination,
+                         std::function<void(shard::ShardServer&)> deliver);
   void close_connection(Connection& connection);
 
   Scheduler& scheduler_;

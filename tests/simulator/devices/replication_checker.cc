@@ -43,7 +43,15 @@ void ReplicationChecker::handle_event(std::string_view name, const EventArgument
     for (std::size_t id = 0; id < ports.size(); ++id) {
       if (ports[id].encode() != previous_ports[id].encode()) effect.ports.push_back(ports[id]);
     }
-    uncommitted_[{shard, arguments[1]}][arguments[2]] = std::move(effect);
+    uncommitted_[{shard, arguments[1]}].emplace(arguments[2],
+                                                std::make_shared<Effect>(std::move(effect)));
+  } else if (name == "shard_records_inherited") {
+    inherited_position_ = {arguments[1], arguments[2]};
+  } else if (name == "shard_term_began") {
+    for (const auto& [number, effect] : uncommitted_[{shard, inherited_position_.term}]) {
+      if (number <= inherited_position_.number)
+        uncommitted_[{shard, arguments[1]}].emplace(0, effect);
+    }
   } else if (name == "shard_records_committed") {
     commit_records(shard, arguments[1], arguments[2]);
   }
@@ -53,8 +61,9 @@ void ReplicationChecker::commit_records(ShardId shard, std::uint64_t term,
                                         std::uint64_t record_number) {
   auto& effects = uncommitted_[{shard, term}];
   while (!effects.empty() && effects.begin()->first <= record_number) {
-    const Effect effect = std::move(effects.extract(effects.begin()).mapped());
-    scheduler_.run_as_task(*effect.sender, [&] { apply_effect(effect); });
+    const std::shared_ptr<Effect> effect = std::move(effects.extract(effects.begin()).mapped());
+    if (!std::exchange(effect->is_committed, true))
+      scheduler_.run_as_task(*effect->sender, [&] { apply_effect(*effect); });
   }
 }
 

@@ -50,6 +50,7 @@ class ReplicationChecker final : public PoolObserver, public RequestObserver {
     bool is_executed = false;
     // The root's port words, before the request. Afterwards, only those that it has changed.
     std::vector<PortWord> ports;
+    bool is_committed = false;
   };
   struct WordChange {
     PoolOffset offset;
@@ -65,8 +66,11 @@ class ReplicationChecker final : public PoolObserver, public RequestObserver {
   Recorder& recorder_;
   RootFinder find_root_;
   std::optional<Effect> current_;
-  // By shard and term, and then by record number.
-  std::map<std::pair<ShardId, std::uint64_t>, std::map<std::uint64_t, Effect>> uncommitted_;
+  // Of the replica that is about to begin a term as its head.
+  shard::RecordPosition inherited_position_;
+  // By shard and term, and then by record number, which is 0 for those of earlier terms.
+  std::map<std::pair<ShardId, std::uint64_t>, std::multimap<std::uint64_t, std::shared_ptr<Effect>>>
+      uncommitted_;
   // The issuer and the sequence number of each change that has taken effect.
   std::set<std::pair<Incarnation, std::uint64_t>> applied_changes_;
   // By victim.

@@ -133,7 +133,7 @@ std::optional<ReplicaStatus> ShardedPool::find_status(const ChainMember& member)
 
 bool ShardedPool::is_serving() {
   return std::ranges::all_of(map_.chains, [this](const ReplicaChain& chain) {
-    return std::ranges::all_of(std::array{chain.head, chain.tail}, [&](const ChainMember& member) {
+    return std::ranges::all_of(chain.list_members(), [&](const ChainMember& member) {
       return !member.exists() || (is_reachable(member.device) &&
                                   find_status(member).value_or(ReplicaStatus{}).term == chain.term);
     });
@@ -162,8 +162,8 @@ void ShardedPool::check_replicas() {
     const ReplicaChain& chain = map_.chains[index];
     const ChainMember& member = chain.tail.exists() ? chain.tail : chain.head;
     const std::optional<ReplicaStatus> status = find_status(member);
-    if (!chain.is_lost && chain.is_complete_member(member.replica) && status &&
-        status->term == chain.term) {
+    if (!chain.is_lost && !chain.joiner.exists() && chain.is_complete_member(member.replica) &&
+        status && status->term == chain.term) {
       checker_.check_replica(map_, ShardId{index}, find_memory(member.device, ShardId{index}));
     }
   }
@@ -248,8 +248,9 @@ void ShardedPool::revert_memory(DeviceId id) {
 void ShardedPool::suspect_device(DeviceId id) {
   for (std::uint32_t index = 0; index < map_.get_shard_count(); ++index) {
     const ReplicaChain chain = map_.chains[index];
-    if (chain.head.device == id) remove_member(ShardId{index}, chain.head);
-    if (chain.tail.device == id) remove_member(ShardId{index}, chain.tail);
+    for (const ChainMember& member : chain.list_members()) {
+      if (member.device == id) remove_member(ShardId{index}, member);
+    }
   }
   publish_map();
 }
@@ -264,6 +265,7 @@ void ShardedPool::run_controller() {
     remove_failed_members(ShardId{index});
     restore_shard(ShardId{index});
     if (random_.draw_percent(30)) repair_shard(ShardId{index});
+    finish_move(ShardId{index});
   }
   publish_map();
   network_.schedule_action(shard::ShardServer::kTickInterval, [this] { run_controller(); });
@@ -277,6 +279,7 @@ void ShardedPool::remove_member(ShardId shard, const ChainMember& member) {
       !map_.remove_member(shard, member.replica)) {
     return;
   }
+  if (chain.joiner.exists()) RACKPOOL_COUNT_CASE("devices.move_abandoned");
   if (member == chain.head) {
     RACKPOOL_COUNT_CASE("devices.head_removed");
   } else if (chain.is_tail_complete) {
@@ -288,7 +291,7 @@ void ShardedPool::remove_member(ShardId shard, const ChainMember& member) {
 
 void ShardedPool::remove_failed_members(ShardId shard) {
   const ReplicaChain chain = map_.get_chain(shard);
-  for (const ChainMember& member : {chain.head, chain.tail}) {
+  for (const ChainMember& member : chain.list_members()) {
     const Duration silence = scheduler_.get_time() - get_state(member.device).last_reachable_time;
     if (is_reachable(member.device) ? !find_status(member) : silence >= options_.detection_time)
       remove_member(shard, member);
@@ -338,6 +341,34 @@ void ShardedPool::repair_shard(ShardId shard) {
   if (!status || !status->is_copy_complete) return;
   network_.schedule_action(draw_map_delay(), [this, shard, term = status->term] {
     if (map_.complete_tail(shard, term)) RACKPOOL_COUNT_CASE("devices.copy_completed");
+    publish_map();
+  });
+}
+
+void ShardedPool::move_replica(DeviceId id) {
+  const ShardId shard{static_cast<std::uint32_t>(random_.draw_below(map_.get_shard_count()))};
+  const ReplicaChain chain = map_.get_chain(shard);
+  if (!chain.serves_reads_at_tail() || chain.is_lost || chain.joiner.exists() ||
+      chain.has_member_on(id) || !is_reachable(id))
+    return;
+  const ChainMember joiner = add_replica(id, shard, ReplicaOrigin::empty, create_image());
+  const ChainMember& leaving = random_.draw_percent(50) ? chain.head : chain.tail;
+  if (joiner.exists()) RACKPOOL_ASSERT(map_.begin_move(shard, leaving.replica, joiner));
+  publish_map();
+}
+
+void ShardedPool::finish_move(ShardId shard) {
+  const std::optional<ReplicaStatus> status = find_status(map_.get_chain(shard).joiner);
+  if (!status || !status->is_copy_complete) return;
+  network_.schedule_action(draw_map_delay(), [this, shard, term = status->term] {
+    // As in `remove_member`, the new members should have their replicas.
+    const ReplicaChain chain = map_.get_chain(shard);
+    if (!find_status(chain.joiner) || !find_status(chain.replaces_head ? chain.tail : chain.head) ||
+        !map_.finish_move(shard, term)) {
+      return;
+    }
+    if (chain.replaces_head) RACKPOOL_COUNT_CASE("devices.head_moved");
+    if (!chain.replaces_head) RACKPOOL_COUNT_CASE("devices.tail_moved");
     publish_map();
   });
 }

@@ -54,6 +54,8 @@ class ShardedPool final : public PoolBackEnd {
   void revert_memory(DeviceId id);
   // Removes the device's replicas wherever that is legal, whether or not it has failed.
   void suspect_device(DeviceId id);
+  // Starts to move a replica of some shard to the device, if that is legal.
+  void move_replica(DeviceId id);
 
   // Called when a restored replica becomes a head, which detaches nodes.
   std::function<void()> on_restore;
@@ -101,6 +103,7 @@ class ShardedPool final : public PoolBackEnd {
   void remove_member(ShardId shard, const ChainMember& member);
   void restore_shard(ShardId shard);
   void repair_shard(ShardId shard);
+  void finish_move(ShardId shard);
 
   Scheduler& scheduler_;
   SimulatedPool& pool_;

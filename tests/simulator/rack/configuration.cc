@@ -209,6 +209,7 @@ Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count) {
   draw_faults(random, configuration);
   if (seed >= kFirstShardedSeed) draw_device_faults(random, configuration);
   draw_workload(random, configuration);
+  if (configuration.device_count > 2) configuration.move_count = random.draw_from({0, 0, 10, 60});
   return configuration;
 }
 
@@ -222,6 +223,7 @@ std::vector<std::string_view> list_features(const Configuration& configuration) 
   if (configuration.device_count > 1 &&
       configuration.devices.detection_time > configuration.pool.renew_deadline)
     features.emplace_back("slow_failover");
+  if (configuration.move_count != 0) features.emplace_back("moves");
   if (configuration.device_fault_count != 0)
     append_frequent_kinds(configuration.device_faults, kDeviceFaultNames, features);
   if (configuration.links.is_native) features.emplace_back("native");

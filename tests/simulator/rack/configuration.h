@@ -142,6 +142,8 @@ struct Configuration {
   ShardedPoolOptions devices;
   Weights<DeviceFaultKind> device_faults;
   std::uint32_t device_fault_count = 0;
+  // Attempts to move a replica to another device.
+  std::uint32_t move_count = 0;
   // How long the clients run and faults begin.
   Duration duration{};
 
@@ -157,8 +159,8 @@ struct Configuration {
 // A `node_count` of 0 lets the seed choose.
 [[nodiscard]] Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count = 0);
 // Returns the operations and faults that make up at least a quarter of their kind, "deadlines" or
-// "no_deadlines", "damage" or "no_damage", and "remote", "devices", "slow_failover" and "one_node"
-// if they apply.
+// "no_deadlines", "damage" or "no_damage", and "remote", "devices", "slow_failover", "moves" and
+// "one_node" if they apply.
 [[nodiscard]] std::vector<std::string_view> list_features(const Configuration& configuration);
 [[nodiscard]] std::string describe_configuration(const Configuration& configuration);
 

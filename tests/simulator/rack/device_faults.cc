@@ -18,6 +18,24 @@ DeviceFaultInjector::DeviceFaultInjector(World& world)
     tasks_.push_back(&world.scheduler.start_task(process_, std::to_string(tasks_.size()),
                                                  [this] { run_random_fault(); }));
   }
+  if (world.configuration.move_count != 0)
+    tasks_.push_back(&world.scheduler.start_task(process_, "move", [this] { move_replicas(); }));
+}
+
+void DeviceFaultInjector::move_replicas() {
+  const Configuration& configuration = world_.configuration;
+  for (std::uint32_t count = 0; count < configuration.move_count; ++count) {
+    world_.scheduler.sleep_for(
+        random_.draw_duration(configuration.duration / configuration.move_count));
+    devices_.move_replica(
+        DeviceId{static_cast<std::uint32_t>(random_.draw_below(is_faulty_.size()))});
+  }
+  world_.wait_until(
+      [this] {
+        return std::ranges::none_of(devices_.get_map().chains, &ChainMember::exists,
+                                    &ReplicaChain::joiner);
+      },
+      "liveness", [] { return "a move does not end"; });
 }
 
 void DeviceFaultInjector::wait_for_healing() {

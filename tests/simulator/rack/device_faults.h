@@ -17,6 +17,7 @@ class DeviceFaultInjector {
   void preempt_direct_loads();
   [[nodiscard]] bool is_copying() const;
   void run_random_fault();
+  void move_replicas();
   void inject_fault(DeviceFaultKind kind, DeviceId id, Duration duration);
   void restart_all_devices(Duration duration);
   // Until the pool is redundant again, nodes may wait for longer than their leases, or be detached.

@@ -11,13 +11,25 @@
 
 namespace rackpool::shard {
 
-struct RecordHeader {
-  // From 1 in each term. A probe has the number of the next record.
+// Identifies a record among all of its shard. A memory with a later position has the changes of one
+// with an earlier position, as far as any call has returned them.
+struct RecordPosition {
+  // That in which the head created the record.
+  std::uint64_t term = 0;
+  // From 1 in each term.
   std::uint64_t number = 0;
-  // The number of earlier retransmissions in this term.
+
+  friend auto operator<=>(const RecordPosition&, const RecordPosition&) = default;
+};
+
+struct RecordHeader {
+  // From 1 in each stream. A probe has the number of the next record.
+  std::uint64_t number = 0;
+  // The number of earlier retransmissions in this stream.
   std::uint32_t generation = 0;
   // 1 if this is no record, and only asks for an acknowledgement.
   std::uint32_t is_probe = 0;
+  RecordPosition position;
 };
 
 enum class ItemKind : std::uint32_t { word, lines, result, end_of_copy };
@@ -37,7 +49,8 @@ struct ResultKey {
 };
 
 struct Acknowledgement {
-  std::uint64_t term = 0;
+  ReplicaId replica = ReplicaId::none;
+  // The records that this replica has, and also its joiner if it feeds one.
   std::uint64_t applied_count = 0;
   ShardId shard{};
   // That of the answered request.
@@ -66,6 +79,11 @@ class RecordBuilder {
     append_value(bytes_, ItemHeader{kind, size, offset});
     append_bytes(bytes_, first);
     append_bytes(bytes_, second);
+  }
+  // Adds the `items` of another record.
+  void add_items(Bytes items) {
+    has_items_ |= !items.empty();
+    if (is_sent_) append_bytes(bytes_, items);
   }
   [[nodiscard]] bool has_items() const { return has_items_; }
   [[nodiscard]] std::size_t get_size() const { return bytes_.size(); }

@@ -2,28 +2,24 @@
 
 namespace rackpool::shard {
 
-void RecordStream::transmit_message(MutableBytes message, std::uint64_t number, bool is_probe) {
-  const RecordHeader record{number, generation_, is_probe};
+void RecordStream::transmit_message(MutableBytes message, RecordHeader record) {
+  record.generation = generation_;
   std::memcpy(message.data(), &header_, sizeof header_);
   std::memcpy(message.data() + sizeof header_, &record, sizeof record);
-  transport_.send_peer_request(tail_, header_.shard, message);
+  transport_.send_peer_request(receiver_.device, header_.shard, message);
 }
 
-void RecordStream::send_record(std::vector<std::byte> record,
-                               std::optional<DeferredResponse> response) {
-  if (RACKPOOL_MUTANT(respond_before_tail) && response) {
-    transport_.send_response(response->address, response->bytes);
-    response.reset();
-  }
-  entries_.push_back({std::move(record), std::move(response)});
-  transmit_message(entries_.back().record, acknowledged_count_ + entries_.size());
+std::uint64_t RecordStream::send_record(std::vector<std::byte> record, RecordPosition position) {
+  entries_.push_back({std::move(record), position});
+  const std::uint64_t number = acknowledged_count_ + entries_.size();
+  transmit_message(entries_.back().record, {.number = number, .position = position});
+  return number;
 }
 
 void RecordStream::handle_acknowledgement(const Acknowledgement& acknowledgement) {
   for (; acknowledged_count_ < acknowledgement.applied_count && !entries_.empty();
        ++acknowledged_count_) {
-    if (const auto& response = entries_.front().response)
-      transport_.send_response(response->address, response->bytes);
+    acknowledged_position_ = entries_.front().position;
     entries_.pop_front();
   }
   // Every record after a lost one reports the gap, and only the first report counts.
@@ -31,7 +27,8 @@ void RecordStream::handle_acknowledgement(const Acknowledgement& acknowledgement
   RACKPOOL_EVENT(shard_records_retransmitted);
   ++generation_;
   std::uint64_t number = acknowledged_count_;
-  for (Entry& entry : entries_) transmit_message(entry.record, ++number);
+  for (Entry& entry : entries_)
+    transmit_message(entry.record, {.number = ++number, .position = entry.position});
 }
 
 void RecordStream::handle_tick() {
@@ -40,16 +37,7 @@ void RecordStream::handle_tick() {
     return;
   }
   std::array<std::byte, kRecordPrefixBytes> probe{};
-  transmit_message(probe, acknowledged_count_ + entries_.size() + 1, /*is_probe=*/true);
-}
-
-void RecordStream::refuse_waiting_requests() {
-  for (Entry& entry : entries_) {
-    if (const auto response = std::exchange(entry.response, std::nullopt)) {
-      transport_.send_response(response->address,
-                               get_value_bytes(ResponseHeader{ResponseStatus::wrong_term}));
-    }
-  }
+  transmit_message(probe, {.number = acknowledged_count_ + entries_.size() + 1, .is_probe = 1});
 }
 
 }  // namespace rackpool::shard

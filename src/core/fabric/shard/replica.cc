@@ -10,6 +10,11 @@ std::size_t write_status(ResponseBuffer& buffer, ResponseStatus status) {
   return write_response(buffer, get_value_bytes(ResponseHeader{status}));
 }
 
+// Tells the simulator that no failover can undo the records up to `position`.
+void report_commit([[maybe_unused]] ShardId shard, [[maybe_unused]] RecordPosition position) {
+  RACKPOOL_EVENT(shard_records_committed, to_integer(shard), position.term, position.number);
+}
+
 }  // namespace
 
 std::size_t write_response(ResponseBuffer& buffer, Bytes response) {
@@ -48,7 +53,7 @@ std::optional<std::size_t> Replica::handle_request(const Request& request,
                                                    ResponseBuffer& buffer) {
   const RequestHeader& header = request.header;
   if (header.term == 0) return write_status(buffer, ResponseStatus::wrong_term);
-  if (header.type == RequestType::replicate) return write_response(buffer, apply_record(request));
+  if (header.type == RequestType::replicate) return apply_record(request, address, buffer);
   if (request.is_read()) {
     if (const std::optional<std::size_t> size = try_read(request, buffer)) return size;
   }
@@ -81,64 +86,104 @@ std::optional<std::size_t> Replica::execute_at_head(const Request& request,
   } else if (shard_ == kRootShard && header.issuer != Incarnation::none) {
     request_ticks_[to_integer(get_node_id(header.issuer))] = tick_count_;
   }
-  if (!stream_ && finish_record()) return write_response(buffer, response);
-  if (stream_ && finish_record(DeferredResponse{address, std::move(response)})) return std::nullopt;
-  return write_status(buffer, ResponseStatus::wrong_term);
+  if (!finish_record()) return write_status(buffer, ResponseStatus::wrong_term);
+  send_record_to_all();
+  if (streams_.empty() || RACKPOOL_MUTANT(respond_before_tail))
+    return write_response(buffer, response);
+  defer_response(address, std::move(response));
+  return std::nullopt;
 }
 
-bool Replica::finish_record(std::optional<DeferredResponse> response) {
-  RecordBuilder& record = state_.get_record();
-  ++record_count_;
-  if (!memory_->is_intact() ||
-      (record.has_items() && !memory_->record_progress(term_, record_count_))) {
+bool Replica::finish_record() {
+  if (!is_receiver_) ++position_.number;
+  if (!memory_->is_intact() || (state_.get_record().has_items() &&
+                                !memory_->record_progress(position_.term, position_.number))) {
     end_replica();
     return false;
   }
-  RACKPOOL_EVENT(shard_record_created, to_integer(shard_), term_, record_count_);
-  if (stream_) {
-    stream_->send_record(record.take_record(), std::move(response));
-  } else {
-    RACKPOOL_EVENT(shard_records_committed, to_integer(shard_), term_, record_count_);
-  }
+  if (is_receiver_) return true;
+  RACKPOOL_EVENT(shard_record_created, to_integer(shard_), position_.term, position_.number);
+  if (streams_.empty()) report_commit(shard_, position_);
   return true;
 }
 
-std::vector<std::byte> Replica::apply_record(const Request& request) noexcept {
+void Replica::send_record_to_all() {
+  if (streams_.empty()) return;
+  std::vector<std::byte> record = state_.get_record().take_record();
+  if (streams_.size() > 1) streams_.front().send_record(record, position_);
+  streams_.back().send_record(std::move(record), position_);
+}
+
+void Replica::defer_response(const ReplyAddress& address, std::vector<std::byte> bytes) {
+  deferred_responses_.push_back({address, std::move(bytes), position_, received_count_});
+}
+
+std::optional<std::size_t> Replica::apply_record(const Request& request,
+                                                 const ReplyAddress& address,
+                                                 ResponseBuffer& buffer) noexcept {
   WireReader reader(request.data);
   const auto record = reader.read_value<RecordHeader>();
   const std::scoped_lock lock(mutex_);
-  const bool is_current = is_tail_ && request.header.term == term_;
-  if (!is_current && !RACKPOOL_MUTANT(acknowledge_record_of_old_term))
-    return make_response(ResponseStatus::wrong_term);
-  Acknowledgement acknowledgement{request.header.term, record.number, shard_, record.generation};
-  if (!is_current) return make_response(ResponseStatus::success, get_value_bytes(acknowledgement));
+  const auto make_acknowledgement = [&](std::uint64_t applied_count, bool has_gap) {
+    return make_response(
+        ResponseStatus::success,
+        get_value_bytes(Acknowledgement{id_, applied_count, shard_, record.generation, has_gap}));
+  };
+  if (!is_receiver_ || request.header.term != term_) {
+    if (RACKPOOL_MUTANT(acknowledge_record_of_old_term))
+      return write_response(buffer, make_acknowledgement(record.number, false));
+    return write_status(buffer, ResponseStatus::wrong_term);
+  }
 
-  if (RACKPOOL_MUTANT(accept_record_after_gap) && record.number > record_count_)
-    record_count_ = record.number - 1;
-  if (record.is_probe == 0 && record.number == record_count_ + 1) {
+  if (RACKPOOL_MUTANT(accept_record_after_gap) && record.number > received_count_)
+    received_count_ = record.number - 1;
+  if (record.is_probe == 0 && record.number == received_count_ + 1) {
     const Bytes items = reader.get_rest();
-    if (!state_.apply_items(items, has_contents_) || !memory_->is_intact() ||
-        (!items.empty() && !memory_->record_progress(term_, record.number))) {
+    begin_record(items.size());
+    state_.get_record().add_items(items);
+    position_ = record.position;
+    received_count_ = record.number;
+    if (!state_.apply_items(items, has_contents_) || !finish_record()) {
       end_replica();
-      return make_response(ResponseStatus::wrong_term);
+      return write_status(buffer, ResponseStatus::wrong_term);
     }
-    record_count_ = record.number;
-    RACKPOOL_EVENT(shard_records_committed, to_integer(shard_), term_, record_count_);
-    if (has_contents_ && read_term_.load() == 0) {
+    send_record_to_all();
+    if (!streams_.empty() && !RACKPOOL_MUTANT(acknowledge_before_joiner)) {
+      defer_response(address, make_acknowledgement(received_count_, false));
+      return std::nullopt;
+    }
+    confirmed_count_ = received_count_;
+    if (!is_moving_) report_commit(shard_, position_);
+    if (!is_moving_ && has_contents_ && read_term_.load() == 0) {
       read_term_.store(term_);
       publish_term();
     }
   }
-  acknowledgement.applied_count = record_count_;
-  acknowledgement.has_gap = record.number > record_count_ + 1 ? 1 : 0;
-  return make_response(ResponseStatus::success, get_value_bytes(acknowledgement));
+  return write_response(
+      buffer, make_acknowledgement(confirmed_count_, record.number > received_count_ + 1));
 }
 
+// An acknowledgement of an earlier term still holds, because its stream continues.
 void Replica::handle_acknowledgement(const Acknowledgement& acknowledgement) noexcept {
   const std::scoped_lock lock(mutex_);
-  if (!stream_ || acknowledgement.term != term_) return;
-  stream_->handle_acknowledgement(acknowledgement);
-  while (!copy_records_.empty() && copy_records_.front() <= stream_->get_acknowledged_count())
+  if (streams_.empty()) return;
+  RecordPosition acknowledged_position = position_;
+  for (RecordStream& stream : streams_) {
+    if (stream.get_receiver().replica == acknowledgement.replica)
+      stream.handle_acknowledgement(acknowledgement);
+    if (&stream == &streams_.front() || !RACKPOOL_MUTANT(respond_before_joiner))
+      acknowledged_position = std::min(acknowledged_position, stream.get_acknowledged_position());
+  }
+  for (; !deferred_responses_.empty() &&
+         deferred_responses_.front().position <= acknowledged_position;
+       deferred_responses_.pop_front()) {
+    const DeferredResponse& response = deferred_responses_.front();
+    confirmed_count_ = response.received_count;
+    if (!is_receiver_) report_commit(shard_, response.position);
+    transport_.send_response(response.address, response.bytes);
+  }
+  while (!copy_records_.empty() &&
+         copy_records_.front() <= streams_.back().get_acknowledged_count())
     copy_records_.pop_front();
   continue_copy();
 }
@@ -147,7 +192,9 @@ void Replica::continue_copy() {
   while (has_unsent_copy_parts_ && copy_records_.size() < kMaxCopyRecordCount) {
     begin_record();
     has_unsent_copy_parts_ = state_.add_copy_part();
-    if (finish_record()) copy_records_.push_back(record_count_);
+    if (!finish_record()) return;
+    copy_records_.push_back(
+        streams_.back().send_record(state_.get_record().take_record(), position_));
   }
 }
 
@@ -156,7 +203,7 @@ void Replica::detach_port(Incarnation incarnation) noexcept {
   if (head_term_.load() == 0) return;
   begin_record();
   state_.detach_port(incarnation);
-  if (state_.get_record().has_items()) finish_record();
+  if (state_.get_record().has_items() && finish_record()) send_record_to_all();
 }
 
 void Replica::detach_all_ports() noexcept {
@@ -164,7 +211,7 @@ void Replica::detach_all_ports() noexcept {
   if (head_term_.load() == 0) return;
   begin_record();
   state_.detach_all_ports();
-  finish_record();
+  if (finish_record()) send_record_to_all();
 }
 
 void Replica::handle_tick() {
@@ -172,18 +219,18 @@ void Replica::handle_tick() {
   if (!memory_->is_intact()) end_replica();
   memory_->handle_tick();
   if (head_term_.load() != 0) ++tick_count_;
-  if (stream_) stream_->handle_tick();
+  for (RecordStream& stream : streams_) stream.handle_tick();
   if (RACKPOOL_MUTANT(publish_term_after_serving)) publish_term(/*is_tick=*/true);
 }
 
 std::optional<ReplicaStatus> Replica::get_status() {
   const std::scoped_lock lock(mutex_);
   if (has_ended_) return std::nullopt;
-  bool is_copy_complete =
-      is_tail_ ? has_contents_ : stream_ && !has_unsent_copy_parts_ && copy_records_.empty();
-  if (RACKPOOL_MUTANT(report_unacknowledged_copy) && stream_)
-    is_copy_complete = !has_unsent_copy_parts_;
-  return ReplicaStatus{shard_, id_, term_, is_copy_complete};
+  const bool is_acknowledged = copy_records_.empty() || RACKPOOL_MUTANT(report_unacknowledged_copy);
+  return ReplicaStatus{shard_, id_, term_,
+                       is_receiver_
+                           ? has_contents_
+                           : !streams_.empty() && !has_unsent_copy_parts_ && is_acknowledged};
 }
 
 void Replica::publish_term(bool is_tick) {
@@ -199,47 +246,74 @@ void Replica::leave_term() {
   head_term_.store(0);
   read_term_.store(0);
   publish_term();
-  is_tail_ = has_unsent_copy_parts_ = false;
+  is_receiver_ = has_unsent_copy_parts_ = false;
   copy_records_.clear();
-  if (stream_) stream_->refuse_waiting_requests();
-  stream_.reset();
+  for (const DeferredResponse& response : std::exchange(deferred_responses_, {})) {
+    transport_.send_response(response.address,
+                             get_value_bytes(ResponseHeader{ResponseStatus::wrong_term}));
+  }
 }
 
 void Replica::end_replica() {
+  streams_.clear();
   has_ended_ = true;
   leave_term();
 }
 
+void Replica::update_streams(const ReplicaChain& chain) {
+  const bool feeds_joiner = (chain.replaces_head ? chain.tail : chain.head).replica == id_;
+  const std::array receivers{is_receiver_ ? ChainMember{} : chain.tail,
+                             feeds_joiner ? chain.joiner : ChainMember{}};
+  streams_.remove_if([&](const RecordStream& stream) {
+    return std::ranges::count(receivers, stream.get_receiver()) == 0;
+  });
+  for (RecordStream& stream : streams_) stream.set_term(term_);
+  for (const ChainMember& receiver : receivers) {
+    if (!receiver.exists() ||
+        std::ranges::count(streams_, receiver, &RecordStream::get_receiver) != 0)
+      continue;
+    streams_.emplace_back(transport_, receiver,
+                          RequestHeader{RequestType::replicate, 0, shard_, pool_id_, term_});
+    state_.begin_copy();
+    has_unsent_copy_parts_ = true;
+  }
+  continue_copy();
+}
+
 bool Replica::adopt_chain(const ReplicaChain& chain) noexcept {
   const std::scoped_lock lock(mutex_);
-  const bool is_head = chain.head.replica == id_;
-  if (!is_head && chain.tail.replica != id_) {
+  if (!chain.has_member(id_)) {
     if (term_ != 0) end_replica();
     return !has_ended_;
   }
   if (has_ended_ || chain.term == term_) return !has_ended_;
-  if (head_term_.load() != 0 && is_head)
-    RACKPOOL_EVENT(shard_records_committed, to_integer(shard_), term_, record_count_);
-  leave_term();
   const bool is_new = std::exchange(term_, chain.term) == 0 && !has_contents_;
-  record_count_ = 0;
-  if (chain.is_lost) return true;
+  const bool was_complete_receiver = is_receiver_ && has_contents_;
+  const bool is_head = chain.head.replica == id_;
+  leave_term();
+  if (chain.is_lost) {
+    streams_.clear();
+    return true;
+  }
   // No legal transition gives a role to other memory than this.
-  if (!(is_head ? has_contents_ : is_new) && !RACKPOOL_MUTANT(promote_incomplete_tail)) {
+  if (!(is_head ? has_contents_ : is_new || was_complete_receiver) &&
+      !RACKPOOL_MUTANT(promote_incomplete_tail)) {
     end_replica();
     return false;
   }
-  is_tail_ = !is_head;
-  if (is_tail_) return true;
-  head_term_.store(term_);
-  if (!chain.tail.exists()) read_term_.store(term_);
+  is_receiver_ = !is_head;
+  is_moving_ = chain.joiner.exists() && !RACKPOOL_MUTANT(read_tail_during_move);
+  confirmed_count_ = received_count_;
+  if (is_head) {
+    RACKPOOL_EVENT(shard_records_inherited, to_integer(shard_), position_.term, position_.number);
+    RACKPOOL_EVENT(shard_term_began, to_integer(shard_), term_);
+    position_ = {term_, 0};
+    head_term_.store(term_);
+  }
+  if (is_head ? !chain.is_tail_complete : !is_moving_) report_commit(shard_, position_);
+  if (is_head ? !chain.tail.exists() : has_contents_ && !is_moving_) read_term_.store(term_);
   publish_term();
-  if (!chain.tail.exists()) return true;
-  stream_.emplace(transport_, chain.tail.device,
-                  RequestHeader{RequestType::replicate, 0, shard_, pool_id_, term_});
-  state_.begin_copy();
-  has_unsent_copy_parts_ = true;
-  continue_copy();
+  update_streams(chain);
   return !has_ended_;
 }
 

@@ -147,7 +147,7 @@ class ShardClient::Exchange {
     std::memcpy(request.words.data(), &header, sizeof header);
     request.call.payload = request.payload;
     request.call.outputs = request.outputs;
-    const bool is_at_tail = request.is_read() && chain.is_tail_complete;
+    const bool is_at_tail = request.is_read() && chain.serves_reads_at_tail();
     prepare_call(request.call, (is_at_tail ? chain.tail : chain.head).device, lane_,
                  std::as_bytes(std::span(request.words)));
     if (!is_at_tail || RACKPOOL_MUTANT(skip_term_check)) return;
@@ -204,8 +204,8 @@ class ShardClient::Exchange {
 
   // A poll stays pending while the exchange continues, so a silent device delays nothing.
   Status poll_for_map() {
-    if (const std::optional<DeviceId> device = client_.claim_poll()) {
-      if (!polls_) polls_.emplace(map_->device_count, get_thread_arena());
+    if (const std::optional<DeviceId> device = client_.claim_poll(*map_)) {
+      if (!polls_) polls_.emplace(kMaxDeviceCount, get_thread_arena());
       Poll& poll = (*polls_)[to_integer(*device)];
       if (has_state(poll.call, Call::State::idle)) {
         poll.header = {RequestType::get_map, 0,      kRootShard, map_->geometry.pool_id,
@@ -298,12 +298,17 @@ void ShardClient::release_slots(RequestBatch& batch) {
   }
 }
 
-std::optional<DeviceId> ShardClient::claim_poll() {
+std::optional<DeviceId> ShardClient::claim_poll(const ShardMap& map) {
   const TimePoint now = runtime_.get_time();
   TimePoint due_time = next_poll_time_.load();
   if (now < due_time || !next_poll_time_.compare_exchange_strong(due_time, now + kPollInterval))
     return std::nullopt;
-  return DeviceId{poll_count_.fetch_add(1) % maps_->get_first_map().device_count};
+  DeviceId device{};
+  for (std::uint32_t attempt = 0; attempt < map.device_count; ++attempt) {
+    device = DeviceId{poll_count_.fetch_add(1) % map.device_count};
+    if (map.get_device_state(device) != DeviceState::drained) break;
+  }
+  return device;
 }
 
 void ShardClient::close() {

@@ -36,7 +36,7 @@ class ShardClient {
   void acquire_slots(RequestBatch& batch);
   void release_slots(RequestBatch& batch);
   // Returns the device that the caller should ask for its map now, if any.
-  [[nodiscard]] std::optional<DeviceId> claim_poll();
+  [[nodiscard]] std::optional<DeviceId> claim_poll(const ShardMap& map);
 
   Runtime& runtime_;
   const std::shared_ptr<MapCache> maps_;

@@ -29,10 +29,35 @@ struct EncodedChain {
   DeviceId tail_device;
   std::uint32_t is_tail_complete;
   std::uint32_t is_lost;
+  ReplicaId joiner_replica;
+  DeviceId joiner_device;
+  std::uint32_t replaces_head;
 };
 
+// The bytes of the address follow it.
+struct EncodedDevice {
+  DeviceState state;
+  std::uint32_t address_bytes;
+};
+
+bool has_valid_joiner(const ReplicaChain& chain) {
+  const auto is_distinct = [&](const ChainMember& member) {
+    return member.device != chain.joiner.device && member.replica != chain.joiner.replica;
+  };
+  return !chain.joiner.exists() ||
+         (chain.is_redundant() && is_distinct(chain.head) && is_distinct(chain.tail));
+}
+
+bool is_valid_device(const DeviceEntry& entry) {
+  return entry.state <= DeviceState::drained && entry.address.size() <= kMaxDeviceAddressBytes;
+}
+
 bool is_valid_chain(const ReplicaChain& chain, std::uint32_t device_count) {
-  if (to_integer(std::max(chain.head.device, chain.tail.device)) >= device_count) return false;
+  if (to_integer(std::max({chain.head.device, chain.tail.device, chain.joiner.device})) >=
+          device_count ||
+      !has_valid_joiner(chain)) {
+    return false;
+  }
   if (chain.head.exists() != (chain.term != 0)) return false;
   if (!chain.tail.exists()) return !chain.is_tail_complete;
   return chain.head.exists() && chain.head.device != chain.tail.device &&
@@ -76,6 +101,18 @@ std::optional<ReplicaChain> select_chain(bool is_legal, const ReplicaChain& chai
 
 }  // namespace
 
+bool ReplicaChain::has_member_on(DeviceId device) const {
+  return !is_lost && std::ranges::any_of(list_members(), [&](const ChainMember& member) {
+    return member.exists() && member.device == device;
+  });
+}
+
+std::vector<DeviceState> ShardMap::list_device_states() const {
+  std::vector<DeviceState> states(devices.size());
+  std::ranges::transform(devices, states.begin(), &DeviceEntry::state);
+  return states;
+}
+
 ShardExtent ShardMap::find_extent(PoolOffset offset) const {
   for (const StripedRange& range : ranges) {
     if (offset >= range.end) continue;
@@ -103,11 +140,28 @@ std::vector<PoolRange> ShardMap::list_ranges(ShardId shard) const {
   return result;
 }
 
+std::uint64_t ShardMap::get_replica_bytes(ShardId shard) const {
+  std::uint64_t bytes = 0;
+  for (const PoolRange& range : list_ranges(shard)) bytes += range.size;
+  return bytes;
+}
+
 std::array<DeviceId, 2> ShardMap::get_preferred_devices(ShardId shard) const {
   // The shards with one head have different tails, which share the load after its failure.
-  const std::uint32_t index = to_integer(shard);
-  const std::uint32_t distance = 1 + index / device_count % std::max(device_count - 1, 1U);
-  return {DeviceId{index % device_count}, DeviceId{(index + distance) % device_count}};
+  std::vector<DeviceId> candidates;
+  for (std::uint32_t id = 0; id < device_count; ++id) {
+    if (devices[id].state == DeviceState::serving) candidates.push_back(DeviceId{id});
+  }
+  if (candidates.empty()) return {};
+  const std::size_t index = to_integer(shard);
+  const std::size_t count = candidates.size();
+  const std::size_t distance = 1 + index / count % std::max<std::size_t>(count - 1, 1);
+  return {candidates[index % count], candidates[(index + distance) % count]};
+}
+
+std::vector<std::string> ShardMap::extend_addresses(std::vector<std::string> addresses) const {
+  while (addresses.size() < devices.size()) addresses.push_back(devices[addresses.size()].address);
+  return addresses;
 }
 
 bool ShardMap::is_redundant() const {
@@ -149,7 +203,12 @@ std::vector<std::byte> ShardMap::encode() const {
   for (const ReplicaChain& chain : chains) {
     shard::append_value(
         bytes, EncodedChain{chain.term, chain.head.replica, chain.tail.replica, chain.head.device,
-                            chain.tail.device, chain.is_tail_complete, chain.is_lost});
+                            chain.tail.device, chain.is_tail_complete, chain.is_lost,
+                            chain.joiner.replica, chain.joiner.device, chain.replaces_head});
+  }
+  for (const auto& [address, state] : devices) {
+    shard::append_value(bytes, EncodedDevice{state, static_cast<std::uint32_t>(address.size())});
+    shard::append_bytes(bytes, to_bytes(address));
   }
   shard::append_value(bytes, hash_bytes(bytes));
   return bytes;
@@ -177,9 +236,17 @@ Result<ShardMap> ShardMap::decode(Bytes bytes) {
                           {chain.head_device, chain.head_replica},
                           {chain.tail_device, chain.tail_replica},
                           chain.is_tail_complete != 0,
-                          chain.is_lost != 0});
+                          chain.is_lost != 0,
+                          {chain.joiner_device, chain.joiner_replica},
+                          chain.replaces_head != 0});
     if (!is_valid_chain(map.chains.back(), map.device_count))
       return make_map_error("an invalid chain");
+  }
+  for (DeviceEntry& entry : map.devices) {
+    const auto device = reader.read_value<EncodedDevice>();
+    const Bytes address = reader.read_bytes(device.address_bytes);
+    entry = {{reinterpret_cast<const char*>(address.data()), address.size()}, device.state};
+    if (!is_valid_device(entry)) return make_map_error("an invalid device");
   }
   const auto checksum = reader.read_value<std::uint64_t>();
   if (!reader.is_complete() || checksum != hash_bytes(bytes.first(bytes.size() - kWordBytes)))
@@ -199,6 +266,8 @@ Status ShardMap::remove_member(ShardId shard, ReplicaId replica) {
   return change_chain(
       *this, shard, "a member can be removed only if another is complete",
       [&](const ReplicaChain& chain) {
+        if (chain.joiner.exists() && replica == chain.joiner.replica)
+          return select_chain(true, {chain.term + 1, chain.head, chain.tail, true});
         const ChainMember other = replica == chain.head.replica ? chain.tail : chain.head;
         const bool is_member =
             chain.tail.exists() && (replica == chain.head.replica || replica == chain.tail.replica);
@@ -225,6 +294,25 @@ Status ShardMap::complete_tail(ShardId shard, std::uint64_t term) {
                       });
 }
 
+Status ShardMap::begin_move(ShardId shard, ReplicaId leaving, ChainMember joiner) {
+  return change_chain(
+      *this, shard, "a move needs two complete members, a third device, and no other move",
+      [&](const ReplicaChain& chain) {
+        return select_chain(chain.is_redundant() && chain.is_complete_member(leaving) &&
+                                !chain.joiner.exists() && joiner.exists(),
+                            {chain.term + 1, chain.head, chain.tail, true, false, joiner,
+                             leaving == chain.head.replica});
+      });
+}
+
+Status ShardMap::finish_move(ShardId shard, std::uint64_t term) {
+  return change_chain(*this, shard, "the move is not of this term", [&](const ReplicaChain& chain) {
+    return select_chain(
+        chain.joiner.exists() && chain.term == term,
+        {term + 1, chain.replaces_head ? chain.tail : chain.head, chain.joiner, true});
+  });
+}
+
 Status ShardMap::mark_lost(ShardId shard) {
   return change_chain(
       *this, shard, "it has no head, or is already lost", [](const ReplicaChain& chain) {
@@ -244,6 +332,31 @@ Status ShardMap::restore_head(ShardId shard, ReplicaId previous, ChainMember hea
       "only a complete member of a shard that is not lost can be restored, with a new replica id",
       restore_chain));
   ++restore_count;
+  return {};
+}
+
+Status ShardMap::add_device(const std::string& address) {
+  if (device_count == kMaxDeviceCount || !is_valid_device({address}) ||
+      std::ranges::count(devices, address, &DeviceEntry::address) != 0) {
+    return make_error(ErrorCode::conflict,
+                      concatenate("the pool's ", device_count, " devices cannot take ", address));
+  }
+  devices.push_back({address});
+  ++device_count;
+  ++version;
+  return {};
+}
+
+Status ShardMap::change_device(DeviceId device, const DeviceEntry& entry) {
+  const bool has_member = std::ranges::any_of(
+      chains, [&](const ReplicaChain& chain) { return chain.has_member_on(device); });
+  if (to_integer(device) >= device_count || !is_valid_device(entry) ||
+      entry == devices[to_integer(device)] || (entry.state == DeviceState::drained && has_member)) {
+    return make_error(ErrorCode::conflict, concatenate("device ", to_integer(device),
+                                                       " is unknown, unchanged or not empty"));
+  }
+  devices[to_integer(device)] = entry;
+  ++version;
   return {};
 }
 

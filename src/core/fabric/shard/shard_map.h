@@ -15,11 +15,16 @@
 //    only after it has acknowledged the whole copy.
 // 7. The map names replicas, not devices. A restarted device has none of its earlier replica ids.
 // 8. A port becomes `revoking` in the root, then `revoked` in all other shards, then in the root.
+// 9. A move adds a third member, the joiner, which the member that stays feeds through a stream
+//    of its own. That member acknowledges nothing before the joiner, and the tail serves no read.
+//    A member has one stream for all its terms, so a shard has two complete copies throughout.
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
+#include "core/base/simulation.h"
 #include "core/fabric/operations.h"
 #include "rackpool/result.h"
 
@@ -33,7 +38,8 @@ enum class ReplicaId : std::uint64_t { none };
 // It holds the ports, the records, and all control words outside the index and the segment tables.
 inline constexpr ShardId kRootShard{0};
 inline constexpr std::uint32_t kMaxShardCount = 1024;
-inline constexpr std::uint32_t kMaxDeviceCount = 256;
+inline constexpr std::uint32_t kMaxDeviceCount = 64;
+inline constexpr std::size_t kMaxDeviceAddressBytes = 300;
 
 // A range of the address space whose stripes belong to the shards after the root, in rotation.
 struct StripedRange {
@@ -63,7 +69,21 @@ struct ReplicaChain {
   // No member has the shard's memory any more. That is final, because revocations skip a lost
   // shard. The members stay listed for error messages.
   bool is_lost = false;
+  // It exists during a move, and then replaces the head or else the tail.
+  ChainMember joiner;
+  bool replaces_head = false;
 
+  // Some of them may not exist.
+  [[nodiscard]] std::array<ChainMember, 3> list_members() const { return {head, tail, joiner}; }
+  [[nodiscard]] bool has_member(ReplicaId replica) const {
+    return replica != ReplicaId::none &&
+           (replica == head.replica || replica == tail.replica || replica == joiner.replica);
+  }
+  [[nodiscard]] bool has_member_on(DeviceId device) const;
+  // Otherwise the head serves them.
+  [[nodiscard]] bool serves_reads_at_tail() const {
+    return is_tail_complete && (!joiner.exists() || RACKPOOL_MUTANT(read_tail_during_move));
+  }
   [[nodiscard]] bool is_redundant() const { return is_tail_complete && !is_lost; }
   // Whether `replica` has every change that a call has returned.
   [[nodiscard]] bool is_complete_member(ReplicaId replica) const {
@@ -71,6 +91,22 @@ struct ReplicaChain {
            (replica == head.replica || (is_tail_complete && replica == tail.replica));
   }
   friend bool operator==(const ReplicaChain&, const ReplicaChain&) = default;
+};
+
+enum class DeviceState : std::uint32_t {
+  serving,
+  // Its replicas move to other devices, and it takes no new one.
+  draining,
+  // It has no replica, and no other device waits for it.
+  drained,
+};
+
+struct DeviceEntry {
+  // For the processes whose settings list fewer devices. It may be empty.
+  std::string address;
+  DeviceState state = DeviceState::serving;
+
+  friend bool operator==(const DeviceEntry&, const DeviceEntry&) = default;
 };
 
 // The part of the address space from some offset to `end`, all of which belongs to `shard`.
@@ -84,6 +120,7 @@ struct ShardMap {
   // Each transition increments it.
   std::uint64_t version = 0;
   Geometry geometry;
+  // `add_device` raises it.
   std::uint32_t device_count = 0;
   // Ascending and disjoint. Every other offset belongs to the root. They never change.
   std::vector<StripedRange> ranges;
@@ -91,18 +128,27 @@ struct ShardMap {
   std::vector<ReplicaChain> chains;
   // How often `restore_head` has succeeded. The root detaches all ports when it rises.
   std::uint64_t restore_count = 0;
+  // By DeviceId, with `device_count` entries.
+  std::vector<DeviceEntry> devices = std::vector<DeviceEntry>(device_count);
 
   [[nodiscard]] std::uint32_t get_shard_count() const { return chains.size(); }
   [[nodiscard]] const ReplicaChain& get_chain(ShardId shard) const {
     return chains[to_integer(shard)];
   }
+  [[nodiscard]] DeviceState get_device_state(DeviceId device) const {
+    return devices.at(to_integer(device)).state;
+  }
+  [[nodiscard]] std::vector<DeviceState> list_device_states() const;
   // An offset beyond the pool belongs to the root.
   [[nodiscard]] ShardExtent find_extent(PoolOffset offset) const;
   // Returns the memory that a replica of `shard` uses, in ascending order. It starts with the port
   // lines, of which each shard has its own.
   [[nodiscard]] std::vector<PoolRange> list_ranges(ShardId shard) const;
+  [[nodiscard]] std::uint64_t get_replica_bytes(ShardId shard) const;
   // Returns the devices for the head and the tail of `shard` in a pool without failures.
   [[nodiscard]] std::array<DeviceId, 2> get_preferred_devices(ShardId shard) const;
+  // Returns `addresses`, followed by those of the devices that it lacks.
+  [[nodiscard]] std::vector<std::string> extend_addresses(std::vector<std::string> addresses) const;
   // Whether every shard has two complete members.
   [[nodiscard]] bool is_redundant() const;
 
@@ -121,18 +167,28 @@ struct ShardMap {
   // Gives a shard of term 0 its first head, whose memory has the words of a new pool.
   [[nodiscard]] Status place_head(ShardId shard, ChainMember head);
   // The failover: the other member, which must be complete, continues alone. It is safe at any
-  // time, whether or not `replica` has failed.
+  // time, whether or not `replica` has failed. The removal of the joiner only cancels its move.
   [[nodiscard]] Status remove_member(ShardId shard, ReplicaId replica);
   // Adds an empty replica to a chain of one, on another device. The head then copies the shard.
   // Calls wait for the new tail as for any member, so its device adds the replica first.
   [[nodiscard]] Status add_tail(ShardId shard, ChainMember tail);
   // Records that ShardServer::list_replicas has reported a complete copy in `term`, which stays.
   [[nodiscard]] Status complete_tail(ShardId shard, std::uint64_t term);
+  // Starts to replace `leaving`, one of two complete members, with an empty replica on a third
+  // device.
+  [[nodiscard]] Status begin_move(ShardId shard, ReplicaId leaving, ChainMember joiner);
+  // The joiner has reported a complete copy in `term`. It becomes the tail of the member that
+  // stays.
+  [[nodiscard]] Status finish_move(ShardId shard, std::uint64_t term);
   // For these two, the caller must know that the process of each complete member has ended, for
   // example because its device has restarted. Silence does not prove that.
   [[nodiscard]] Status mark_lost(ShardId shard);
   // `head` has the memory of the complete member `previous`, as it was when that process ended.
   [[nodiscard]] Status restore_head(ShardId shard, ReplicaId previous, ChainMember head);
+  // Gives `address` the next device id.
+  [[nodiscard]] Status add_device(const std::string& address);
+  // `entry` differs from the current one. Only a device without a member can be `drained`.
+  [[nodiscard]] Status change_device(DeviceId device, const DeviceEntry& entry);
 };
 
 }  // namespace rackpool

@@ -6,6 +6,8 @@
 // - Failover: commit `remove_member`, for a replica whose device is silent or does not list it.
 // - Repair, and a new pool's second copies: `add_replica(empty)` on another device, and commit
 //   `add_tail`. When `list_replicas` on either device reports the copy, commit `complete_tail`.
+// - A move: `add_replica(empty)` on a third device, and commit `begin_move`. When `list_replicas`
+//   on that device reports the copy, commit `finish_move`.
 // - After all members have restarted: `add_replica(restored)` and commit `restore_head`, or else
 //   commit `mark_lost`.
 // - `adopt_map` for each stored map that it sees, on every device.
@@ -59,7 +61,7 @@ struct ReplicaStatus {
   ReplicaId replica = ReplicaId::none;
   // 0 until an adopted map names the replica.
   std::uint64_t term = 0;
-  // Whether the tail of `term` has the whole copy.
+  // Whether this replica, or else the tail of this head, has the whole copy.
   bool is_copy_complete = false;
 };
 

@@ -11,11 +11,11 @@ constexpr Duration kMapPollInterval = std::chrono::milliseconds(10);
 
 class ShardedFabric final : public EmulatedFabric {
  public:
-  ShardedFabric(Runtime& runtime, ChannelFactory create_channel, const ShardMap& map,
+  ShardedFabric(Runtime& runtime, ChannelFactory create_channel, std::shared_ptr<MapCache> maps,
                 Duration timeout, std::unique_ptr<MemberMapper> mapper)
       : runtime_(runtime),
         create_channel_(std::move(create_channel)),
-        maps_(std::make_shared<MapCache>(map)),
+        maps_(std::move(maps)),
         reader_(mapper ? std::make_shared<DirectReader>(maps_, std::move(mapper)) : nullptr),
         timeout_(timeout) {}
 
@@ -91,20 +91,17 @@ Result<ShardMap> fetch_map(Runtime& runtime, Channel& channel, std::uint32_t dev
 
 Result<std::shared_ptr<Fabric>> open_sharded_fabric(Runtime& runtime, ChannelFactory create_channel,
                                                     std::uint32_t device_count, Duration timeout,
-                                                    const MapperFactory& create_mapper) {
+                                                    const MapperFactory& create_mapper,
+                                                    MapObserver observe_map) {
   const std::unique_ptr<Channel> channel = create_channel(1);
   const Result<ShardMap> map = fetch_map(runtime, *channel, device_count, timeout);
   channel->close();
   if (!map) return tl::unexpected(map.error());
   if (map->get_chain(kRootShard).is_lost) return tl::unexpected(map->make_loss_error());
-  if (map->device_count != device_count) {
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate("the pool has ", map->device_count,
-                                  " devices, but its address lists ", device_count));
-  }
   RACKPOOL_ASSIGN(mapper, create_mapper ? create_mapper(*map) : nullptr);
-  return std::make_shared<ShardedFabric>(runtime, std::move(create_channel), *map, timeout,
-                                         std::move(mapper));
+  return std::make_shared<ShardedFabric>(runtime, std::move(create_channel),
+                                         std::make_shared<MapCache>(*map, std::move(observe_map)),
+                                         timeout, std::move(mapper));
 }
 
 }  // namespace rackpool::shard

@@ -4,6 +4,7 @@
 #include "core/fabric/cache/emulated_port.h"
 #include "core/fabric/shard/channel.h"
 #include "core/fabric/shard/direct_reader.h"
+#include "core/fabric/shard/map_cache.h"
 
 namespace rackpool::shard {
 
@@ -16,6 +17,7 @@ using MapperFactory = std::function<Result<std::unique_ptr<MemberMapper>>(const 
 // load directly from the devices.
 [[nodiscard]] Result<std::shared_ptr<Fabric>> open_sharded_fabric(
     Runtime& runtime, ChannelFactory create_channel, std::uint32_t device_count,
-    Duration timeout = std::chrono::seconds(5), const MapperFactory& create_mapper = {});
+    Duration timeout = std::chrono::seconds(5), const MapperFactory& create_mapper = {},
+    MapObserver observe_map = {});
 
 }  // namespace rackpool::shard

@@ -41,15 +41,29 @@ struct DeviceConnection {
 
 // Shared by the channels of one fabric.
 struct DeviceDirectory {
-  std::vector<std::string> addresses;
-  // A name that could not be resolved at first is resolved again for each connection.
+  // Any other name is resolved for each connection.
+  [[nodiscard]] Result<Endpoint> find_endpoint(std::size_t device) {
+    if (device < endpoints.size() && endpoints[device]) return endpoints[device];
+    std::unique_lock lock(mutex);
+    const std::string address = addresses.at(device);
+    lock.unlock();
+    return resolve_endpoint(address);
+  }
+  [[nodiscard]] std::size_t get_device_count() {
+    const std::scoped_lock lock(mutex);
+    return addresses.size();
+  }
+
+  // Of the devices that the pool's location lists.
   std::vector<Result<Endpoint>> endpoints;
   OpenSslOwner<asio::ssl::context> context;
   std::atomic<bool> was_access_denied{false};
   Mutex mutex;
+  // Those of the pool's location, and then those that only the map has.
+  std::vector<std::string> addresses;
   // By device, the idle connections of closed channels, apart from those of the lease lane. A join
   // opens three channels in turn, and a handshake costs as much as a hundred requests.
-  std::vector<std::list<DeviceConnection>> spare_connections;
+  std::vector<std::list<DeviceConnection>> spare_connections{kMaxDeviceCount};
 };
 
 using ConnectionList = boost::container::small_vector<DeviceConnection*, 32>;
@@ -63,7 +77,7 @@ class DeviceChannel final : public shard::Channel {
   DeviceChannel(std::shared_ptr<DeviceDirectory> directory, std::uint64_t node_count)
       : directory_(std::move(directory)),
         pacer_(get_system_runtime(), node_count),
-        idle_lists_(2 * directory_->addresses.size()) {
+        idle_lists_(2 * kMaxDeviceCount) {
     if (node_count > 1) connect_devices();
   }
 
@@ -158,7 +172,7 @@ class DeviceChannel final : public shard::Channel {
   // for the map at once.
   void connect_devices() {
     const shard::RequestHeader header{.type = shard::RequestType::get_map, .term = kAllOnes};
-    std::vector<Call> calls(idle_lists_.size());
+    std::vector<Call> calls(2 * directory_->get_device_count());
     std::vector<Call*> pointers;
     for (Call& call : calls) {
       call.device = DeviceId{static_cast<std::uint32_t>(pointers.size() / 2)};
@@ -229,12 +243,9 @@ class DeviceChannel final : public shard::Channel {
       connection->stream.abort_connection();
       release(*connection);
     }
-    const std::size_t device = list_index / 2;
-    const Result<Endpoint>& endpoint = directory_->endpoints[device];
     std::list<DeviceConnection> node;
     DeviceConnection& connection = node.emplace_back(
-        *directory_->context, endpoint ? endpoint : resolve_endpoint(directory_->addresses[device]),
-        list_index);
+        *directory_->context, directory_->find_endpoint(list_index / 2), list_index);
     const std::scoped_lock lock(mutex_);
     connections_.splice(connections_.end(), node);
     return connection;
@@ -276,7 +287,6 @@ Result<std::shared_ptr<Fabric>> open_device_fabric(
   const auto directory = std::make_shared<DeviceDirectory>();
   directory->context.reset(context.release());
   directory->addresses = addresses;
-  directory->spare_connections.resize(addresses.size());
   for (const std::string& address : addresses) {
     const Result<Endpoint>& endpoint = directory->endpoints.emplace_back(resolve_endpoint(address));
     if (has_error(endpoint, ErrorCode::invalid_argument)) return tl::unexpected(endpoint.error());
@@ -286,7 +296,11 @@ Result<std::shared_ptr<Fabric>> open_device_fabric(
       [directory](std::uint64_t node_count) {
         return std::make_unique<DeviceChannel>(directory, node_count);
       },
-      addresses.size(), std::chrono::seconds(5), create_mapper);
+      addresses.size(), std::chrono::seconds(5), create_mapper,
+      [directory, addresses](const ShardMap& map) {
+        const std::scoped_lock lock(directory->mutex);
+        directory->addresses = map.extend_addresses(addresses);
+      });
   if (fabric || !directory->was_access_denied.load()) return fabric;
   return make_error(ErrorCode::access_denied,
                     "TLS with the pool's devices failed; both sides need credentials from the same "

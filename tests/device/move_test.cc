@@ -1,0 +1,120 @@
+// Rebalancing, and the addition and drain of devices. VirtualRack also fails a test if a head ever
+// lacks an acknowledged write.
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "device/virtual_rack.h"
+
+namespace rackpool::device {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AnyOf;
+using testing::Each;
+
+constexpr Duration kNever = Duration::max();
+
+void wait_for_redundancy(VirtualRack& rack) {
+  spdlog::set_level(spdlog::level::off);
+  ASSERT_NE(rack.run_until([&] { return rack.is_redundant(); }), kNever) << rack.describe_state();
+}
+
+void commit_change(VirtualRack& rack, std::uint32_t id, DeviceState state) {
+  ASSERT_NE(rack.run_until([&] { return rack.request_change(id, state); }), kNever);
+}
+
+// Returns the final number of replicas on each device.
+std::vector<std::size_t> run_moves_with_redundancy(VirtualRack& rack) {
+  EXPECT_EQ(rack.run_until([&] { return !rack.get_stored_map().is_redundant(); }, 10s), kNever);
+  const ShardMap map = rack.get_stored_map();
+  rack.run_for(5s);
+  EXPECT_EQ(rack.get_stored_map().version, map.version);
+  EXPECT_TRUE(rack.is_available());
+  return count_members(map);
+}
+
+class MoveTest : public testing::Test {
+ protected:
+  void SetUp() override { wait_for_redundancy(rack); }
+
+  DeviceState get_state(std::uint32_t id) { return rack.get_stored_map().devices.at(id).state; }
+  void drain_device(std::uint32_t id) {
+    commit_change(rack, id, DeviceState::draining);
+    EXPECT_EQ(run_moves_with_redundancy(rack)[id], 0);
+    EXPECT_EQ(get_state(id), DeviceState::drained);
+  }
+
+  VirtualRack rack{4};
+};
+
+TEST_F(MoveTest, DeviceThatReturnsLateGetsItsShareBack) {
+  rack.replace_memory(1);
+  rack.run_for(10s);
+  rack.restart_device(1);
+  EXPECT_THAT(run_moves_with_redundancy(rack), Each(AnyOf(4, 5)));
+}
+
+TEST_F(MoveTest, NewDeviceGetsItsShareOnlyOnceItIsAdded) {
+  rack.start_new_device();
+  EXPECT_EQ(run_moves_with_redundancy(rack).size(), 4);
+  commit_change(rack, 4, DeviceState::serving);
+  EXPECT_THAT(run_moves_with_redundancy(rack),
+              testing::AllOf(testing::SizeIs(5), Each(AnyOf(3, 4))));
+}
+
+TEST_F(MoveTest, DrainedDeviceStaysEmptyUntilItRestarts) {
+  drain_device(0);
+  EXPECT_THAT(count_members(rack.get_stored_map()), testing::ElementsAre(0, 6, 6, 6));
+  rack.replace_memory(0);
+  rack.restart_device(0);
+  EXPECT_THAT(run_moves_with_redundancy(rack), Each(AnyOf(4, 5)));
+}
+
+TEST_F(MoveTest, RestartOfAllDevicesDoesNotWaitForADrainedOne) {
+  drain_device(0);
+  rack.replace_memory(0);
+  rack.replace_memory(1);
+  for (const std::uint32_t id : {1, 2, 3}) rack.restart_device(id);
+  rack.store.replace_with_empty_store();
+  wait_for_redundancy(rack);
+}
+
+TEST_F(MoveTest, DrainWaitsForSpaceAndKeepsBothCopies) {
+  for (const auto& process : rack.processes) process->has_space = false;
+  commit_change(rack, 2, DeviceState::draining);
+  EXPECT_GE(run_moves_with_redundancy(rack)[2], 4);
+  EXPECT_EQ(get_state(2), DeviceState::draining);
+  for (const auto& process : rack.processes) process->has_space = true;
+  rack.run_for(5s);
+  EXPECT_EQ(run_moves_with_redundancy(rack)[2], 0);
+}
+
+TEST(RandomMoveTest, AnyDeviceMayLoseItsMemoryAtAnyStep) {
+  for (unsigned seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    VirtualRack rack(3, seed);
+    rack.store.loses_responses = true;
+    wait_for_redundancy(rack);
+    rack.start_new_device();
+    commit_change(rack, 3, DeviceState::serving);
+    const std::uint32_t drained_id = rack.random() % 3;
+    commit_change(rack, drained_id, DeviceState::draining);
+    rack.run_until([&] { return rack.get_stored_map().chains[rack.random() % 7].joiner.exists(); });
+    rack.run_for(rack.random() % 300 * 1ms);
+    const std::uint32_t victim = rack.random() % 4;
+    rack.replace_memory(victim);
+    rack.run_for(rack.random() % 3000 * 1ms);
+    rack.restart_device(victim);
+    rack.run_for(3s);
+    commit_change(rack, drained_id, DeviceState::draining);
+    wait_for_redundancy(rack);
+    ASSERT_NE(rack.run_until([&] {
+      return rack.get_stored_map().devices[drained_id].state == DeviceState::drained;
+    }),
+              kNever);
+  }
+}
+
+}  // namespace
+}  // namespace rackpool::device
