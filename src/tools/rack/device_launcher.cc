@@ -7,7 +7,6 @@
 #include "core/base/errors.h"
 #include "core/base/text_list.h"
 #include "core/fabric/transport/tcp/endpoint.h"
-#include "core/pool/open_fabric.h"
 #include "services/daemon/pool_status.h"
 #include "services/device/device_status.h"
 #include "services/device/etcd_program.h"
@@ -201,8 +200,8 @@ Status set_cut(const ProcessLayout& layout, std::string_view directions) {
 Result<Settings> start_next_device(const RackLayout& rack) {
   Result<FileDescriptor> lock = lock_rack(rack);
   RACKPOOL_TRY(lock);
-  RACKPOOL_ASSIGN(location, resolve_pool_location({rack.directory}));
-  const std::string& published_addresses = location.address;
+  std::string published_addresses = read_pool_address(rack).value_or("");
+  std::erase(published_addresses, '\n');
   const std::vector<std::string> addresses = split_list(published_addresses);
   const auto id = static_cast<std::uint32_t>(addresses.size());
   const ProcessLayout layout = rack.get_device(id);
