@@ -25,8 +25,9 @@ def is_balanced(rack):
 
 
 @needs_library
-def test_device_is_replaced_under_load(make_rack):
-    rack = start_devices(make_rack, 3)
+@pytest.mark.parametrize("transport", ["tcp", "file"])
+def test_device_is_replaced_under_load(make_rack, transport):
+    rack = start_devices(make_rack, 3, transport=transport)
     values = put_values(rack)
     with run_clients(rack, MAX_CHANGE_WAIT_S):
         result = rack.run_command("device", "add")

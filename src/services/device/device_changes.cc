@@ -176,7 +176,7 @@ Result<DeviceSetStatus> load_changeable_pool(const PoolLocation& location) {
   std::optional<DeviceSetStatus> status = query_devices(location);
   if (!status) {
     return make_error(ErrorCode::invalid_argument,
-                      "only a running pool of several devices over TCP can change its devices");
+                      "only a running pool of several devices can change its devices");
   }
   if (!status->map) return make_error(ErrorCode::unavailable, "no device of the pool responds");
   if (!status->lost_shards.empty()) return tl::unexpected(status->map->make_loss_error());

@@ -82,7 +82,7 @@ void DeviceFaultInjector::preempt_direct_loads() {
 
 bool DeviceFaultInjector::is_copying() const {
   return std::ranges::any_of(devices_.get_map().chains, [](const ReplicaChain& chain) {
-    return chain.tail.exists() && !chain.is_tail_complete;
+    return chain.joiner.exists() || (chain.tail.exists() && !chain.is_tail_complete);
   });
 }
 
