@@ -5,8 +5,9 @@ import time
 
 import pytest
 
-from device_fixtures import (assert_values, get_status, inject_device_fault, needs_library,
-                             put_values, run_clients, start_devices, wait_for_repair)
+from device_fixtures import (MAX_CALL_DURATION_S, assert_values, get_status, inject_device_fault,
+                             needs_library, put_values, run_clients, start_devices,
+                             wait_for_repair)
 from outage_faults import enter_network_namespace
 from rack_driver import EXIT_FULL, EXIT_UNAVAILABLE, EXIT_USAGE, needs_root, wait_until
 
@@ -29,7 +30,7 @@ def is_balanced(rack):
 def test_device_is_replaced_under_load(make_rack, transport):
     rack = start_devices(make_rack, 3, transport=transport)
     values = put_values(rack)
-    with run_clients(rack, MAX_CHANGE_WAIT_S):
+    with run_clients(rack, MAX_CHANGE_WAIT_S) as clients:
         result = rack.run_command("device", "add")
         assert result.stdout == b"device 3 is serving\n"
         assert "device 3 holds 3 replicas" in result.stderr
@@ -39,8 +40,8 @@ def test_device_is_replaced_under_load(make_rack, transport):
         assert list_fields(rack, "state") == ["draining"] + ["serving"] * 3
         inject_device_fault(rack, "erase", 0)
         assert get_status(rack)["pool"]["is_redundant"]
-    # Nothing waits for the drained device, and the others still tolerate a failure.
-    with run_clients(rack):
+        # Nothing waits for the drained device, and the others still tolerate a failure.
+        clients.max_call_duration_s = MAX_CALL_DURATION_S
         inject_device_fault(rack, "erase", 1)
         wait_for_repair(rack, 2)
     assert_values(rack, values)
