@@ -11,7 +11,7 @@ import pytest
 from device_fixtures import (assert_values, get_memory_directory, get_status, inject_device_fault,
                              put_values, start_devices, wait_for_repair)
 from outage_faults import enter_network_namespace
-from rack_driver import (EXIT_CORRUPT, EXIT_FULL, EXIT_OTHER, EXIT_UNAVAILABLE, EXIT_USAGE,
+from rack_driver import (EXIT_CORRUPT, EXIT_FULL, EXIT_UNAVAILABLE, EXIT_USAGE,
                          is_running, needs_root, wait_until)
 from registry_fixtures import create_certificate
 
@@ -301,8 +301,3 @@ def test_pool_of_one_device_is_kept_apart(make_rack):
     rack.expect_error(EXIT_USAGE, "requires --device", "fault", "erase")
     rack.expect_error(EXIT_USAGE, "need a native pool of one device", "node", "--detach",
                       pool_address="127.0.0.1:1,127.0.0.1:2", fsdax_device="missing")
-    rack.put_value("key", b"value")
-    rack.run_command("down", "--keep-pool", reap_timeout=0)
-    rack.expect_error(EXIT_OTHER, "has a pool of one device", "up", devices=3)
-    rack.run_command("up")
-    assert rack.get_value("key") == b"value"

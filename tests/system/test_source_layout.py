@@ -70,6 +70,7 @@ def test_only_the_core_can_reach_pool_memory():
                  "core/fabric/transport/native/device_alias.h",
                  "core/page_cache/page_pins.h", "core/page_cache/alias_flusher.h",
                  "core/pool/stored_pool.h", "core/pool/attached_nodes.h",
+                 "core/pool/conversion_source.h",
                  "core/node/scan_amender.h", "core/node/tenant_quotas.h",
                  "core/fabric/transport/tcp/byte_queue.h"}
     layers = read_layers()

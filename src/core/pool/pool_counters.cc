@@ -43,7 +43,8 @@ Status reset_lock_grants(const PoolFile& file, const Layout& layout) {
   return {};
 }
 
-Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
+Status raise_fencing_tokens(const PoolFile& file, const Layout& layout,
+                            const WordWriter& write_words) {
   std::uint64_t token = read_token_floor(file);
   for (std::uint64_t stripe = 0; stripe < kTokenStripeCount; ++stripe) {
     RACKPOOL_ASSIGN(tokens, load_replicas(file, make_token_counter(layout, stripe)));
@@ -54,7 +55,7 @@ Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
     for (std::size_t index = 0; index < words.size(); index += kWordsPerLine) {
       words[index] = ReplicatedCounter::encode(replica, token);
     }
-    RACKPOOL_TRY(file.write_words(make_token_counter(layout, 0).get_offset(replica), words));
+    RACKPOOL_TRY(write_words(make_token_counter(layout, 0).get_offset(replica), words));
   }
   return {};
 }
@@ -65,8 +66,8 @@ Status raise_tokens_of_stopped_file(const PoolFile& file) {
   const Result<Layout> layout = Layout::parse(file.get_geometry());
   if (!layout) return {};
   RACKPOOL_TRY(ring::RedoLog::flush_to_file(file));
-  RACKPOOL_TRY(repair_port_words(file, *layout));
-  return raise_fencing_tokens(file, *layout);
+  RACKPOOL_TRY(repair_port_words(file, *layout, make_file_writer(file)));
+  return raise_fencing_tokens(file, *layout, make_file_writer(file));
 }
 
 Status reset_epochs(const PoolFile& file, const Layout& layout) {

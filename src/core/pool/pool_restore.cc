@@ -124,14 +124,14 @@ Status restore_pool(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, open_for_restore(path));
   RACKPOOL_TRY(file.set_pool_id(get_system_runtime().get_random() | 1));
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
-  RACKPOOL_TRY(repair_port_words(file, layout));
+  RACKPOOL_TRY(repair_port_words(file, layout, make_file_writer(file)));
   RACKPOOL_ASSIGN(contents, repair_index(file, layout));
   RACKPOOL_TRY(rebuild_segments(file, layout, contents));
   RACKPOOL_ASSIGN(tenant_words, rebuild_tenant_table(file, layout, contents));
   RACKPOOL_TRY(clear_control_words(file, layout));
   RACKPOOL_TRY(file.write_words(layout.tenants, tenant_words));
   RACKPOOL_TRY(reset_epochs(file, layout));
-  RACKPOOL_TRY(raise_fencing_tokens(file, layout));
+  RACKPOOL_TRY(raise_fencing_tokens(file, layout, make_file_writer(file)));
   // The command of a lock that was extended may still be running.
   get_system_runtime().sleep_for(LeaseTiming(layout.parameters, {}).lock_extension);
   return end_restore(file);

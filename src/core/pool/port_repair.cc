@@ -54,7 +54,8 @@ std::vector<std::string> find_port_damage(Port& port, const Layout& layout) {
   return problems;
 }
 
-Status repair_port_words(const PoolFile& file, const Layout& layout) {
+Status repair_port_words(const PoolFile& file, const Layout& layout,
+                         const WordWriter& write_words) {
   const Geometry& geometry = layout.geometry;
   std::vector<std::uint64_t> words(geometry.port_count * kWordsPerLine);
   RACKPOOL_TRY(file.read_words(PoolOffset{0}, words));
@@ -75,12 +76,12 @@ Status repair_port_words(const PoolFile& file, const Layout& layout) {
     word = PortWord{Incarnation{incarnation}, PortState::revoked}.encode();
     // Otherwise the status of a node that has never joined would be `fenced`.
     if (attach_count == 0) {
-      RACKPOOL_TRY(file.write_words(
+      RACKPOOL_TRY(write_words(
           geometry.get_record_offset(NodeId{id}) + offsetof(NodeRecord, departed_incarnation),
           {&incarnation, 1}));
     }
   }
-  return words == previous_words ? status : file.write_words(PoolOffset{0}, words);
+  return words == previous_words ? status : write_words(PoolOffset{0}, words);
 }
 
 }  // namespace rackpool

@@ -108,6 +108,10 @@ struct RackLayout {
   [[nodiscard]] ProcessLayout get_device(std::uint32_t device_id) const {
     return {get_nodes_directory() / ("device-" + std::to_string(device_id))};
   }
+  // It exists while the pool is being converted to several devices.
+  [[nodiscard]] std::filesystem::path get_conversion_file() const {
+    return get_nodes_directory() / "conversion";
+  }
   // A symbolic link to a directory on a tmpfs.
   [[nodiscard]] std::filesystem::path get_device_memory_link() const {
     return directory / "device-memory";

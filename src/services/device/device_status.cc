@@ -124,7 +124,8 @@ std::optional<DeviceSetStatus> query_devices(const PoolLocation& location, Durat
               static_cast<std::uint32_t>(report.replicas.size()),
               report.is_etcd_member_current,
               report.store_digest != 0,
-              report.available_bytes};
+              report.available_bytes,
+              report.pool_id != 0};
     status.address_digest = report.address_digest;
   }
   if (!status.map) return status;

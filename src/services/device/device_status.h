@@ -23,6 +23,8 @@ struct DeviceStatus {
   bool has_etcd_member = false;
   bool reaches_etcd = false;
   std::uint64_t available_bytes = 0;
+  // Also one that it has only saved.
+  bool has_pool = false;
   // In the map.
   DeviceState state = DeviceState::serving;
 

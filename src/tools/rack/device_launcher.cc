@@ -15,6 +15,7 @@
 #include "tools/rack/device_memory.h"
 #include "tools/rack/existing_pool.h"
 #include "tools/rack/listen_address.h"
+#include "tools/rack/pool_conversion.h"
 #include "tools/rack/rack_files.h"
 #include "tools/rack/readiness.h"
 #include "tools/rack/systemd_unit.h"
@@ -34,19 +35,13 @@ tl::unexpected<Error> make_settings_error(std::string_view problem) {
                     concatenate("a pool of several devices ", problem));
 }
 
-Status check_device_settings(const RackLayout& rack, const Settings& settings) {
+Status check_device_settings(const Settings& settings) {
   if (settings.is_native()) return make_settings_error("needs --transport tcp or file");
   if (settings.transport == daemon::Transport::file &&
       settings.pool.round_trip_latency != Duration::zero())
     return make_settings_error("has no latency profile (--round-trip-latency) on --transport file");
   if (!settings.pool_file.empty())
     return make_settings_error("is held in memory, and does not accept --pool-file (pool.file)");
-  if (std::error_code error; exists(symlink_status(rack.directory / "pool", error))) {
-    return make_error(ErrorCode::conflict,
-                      concatenate("the rack in ", rack.directory.native(),
-                                  " has a pool of one device; move its values with 'rackpool "
-                                  "export', 'rackpool down' and 'rackpool import'"));
-  }
   if (settings.etcd_endpoints.empty()) RACKPOOL_TRY(device::find_etcd_program());
   if (!settings.etcd_credentials_directory.empty())
     RACKPOOL_TRY(daemon::read_file(settings.etcd_credentials_directory / "ca.pem"));
@@ -104,11 +99,16 @@ Result<std::string> select_next_address(const Settings& settings,
   return tl::unexpected(status.error());
 }
 
-// Gives `settings` the options of an existing pool, and provides the memory for `local_count`
-// devices.
+// Gives `settings` the options of an existing pool, which it converts if that has one device.
+// Provides the memory for `local_count` devices.
 Status prepare_devices(RackChange& change, Settings& settings, std::uint32_t local_count) {
   const RackLayout& rack = change.get_rack();
-  if (const std::optional<device::SavedPool> pool = find_device_pool(rack)) {
+  if (has_single_device_pool(rack)) {
+    RACKPOOL_ASSIGN(
+        options, change.convert_pool(settings, local_count == 1 ? std::optional(settings.device_id)
+                                                                : std::nullopt));
+    settings.pool = options;
+  } else if (const std::optional<device::SavedPool> pool = find_device_pool(rack)) {
     RACKPOOL_TRY(check_pool_matches(rack, settings, pool->options));
     settings.pool = pool->options;
   }
@@ -264,7 +264,7 @@ Status resolve_device_settings(const RackLayout& rack, Settings& settings,
   }
   if (!settings.explicit_keys.contains("pool.transport") && !settings.is_native())
     settings.transport = daemon::Transport::tcp;
-  return check_device_settings(rack, settings);
+  return check_device_settings(settings);
 }
 
 std::vector<std::string> make_device_arguments(const RackLayout& rack, std::uint32_t device_id) {

@@ -101,8 +101,9 @@ Status erase_device_memory(const RackLayout& rack, std::uint32_t device_id) {
   return device::remove_replica_directory(rack.get_device_memory(device_id));
 }
 
-Status remove_device_memory(const RackLayout& rack) {
-  if (!has_device_memory(rack)) return {};
+namespace {
+
+Status remove_memory_directory(const RackLayout& rack) {
   for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id) {
     RACKPOOL_TRY(erase_device_memory(rack, id));
     ::unlink(rack.get_device_map_file(id).c_str());
@@ -113,6 +114,14 @@ Status remove_device_memory(const RackLayout& rack) {
   ::rmdir(directory.c_str());
   if (::unlink(rack.get_device_memory_link().c_str()) == 0) return {};
   return make_system_error(concatenate("cannot remove ", rack.get_device_memory_link()));
+}
+
+}  // namespace
+
+Status remove_device_memory(const RackLayout& rack) {
+  if (has_device_memory(rack)) RACKPOOL_TRY(remove_memory_directory(rack));
+  ::unlink(rack.get_conversion_file().c_str());
+  return {};
 }
 
 }  // namespace rackpool::rack

@@ -18,7 +18,7 @@ namespace rackpool::rack {
                                            std::uint64_t required_bytes);
 [[nodiscard]] Status save_device_snapshots(const daemon::RackLayout& rack);
 [[nodiscard]] Status erase_device_memory(const daemon::RackLayout& rack, std::uint32_t device_id);
-// Removes the memory and the snapshots of all devices.
+// Removes the memory and the snapshots of all devices, and the record of their conversion.
 [[nodiscard]] Status remove_device_memory(const daemon::RackLayout& rack);
 
 }  // namespace rackpool::rack

@@ -16,6 +16,7 @@
 #include "tools/rack/device_launcher.h"
 #include "tools/rack/existing_pool.h"
 #include "tools/rack/listen_address.h"
+#include "tools/rack/pool_conversion.h"
 #include "tools/rack/pool_selection.h"
 #include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
@@ -133,12 +134,6 @@ Result<std::string> get_node_address(const std::string& first_address, std::uint
   return concatenate(address.host, ":", address.port == 0 ? 0 : address.port + node_id);
 }
 
-// True also for a link whose target is missing.
-bool has_pool_entry(const RackLayout& rack) {
-  std::error_code error;
-  return fs::exists(fs::symlink_status(rack.directory / "pool", error));
-}
-
 // A pool stores the faults of its links, which would otherwise outlast the rack that got them. If
 // the pool cannot be reached, the nodes report that.
 void heal_all_links(const RackLayout& rack, const PoolOptions& options) {
@@ -177,7 +172,7 @@ Status start_all_processes(RackChange& change, Settings settings) {
                     "; 'rackpool fault restart --all' restarts its nodes, and "
                     "'rackpool down --keep-pool' stops it without deleting its pool"));
   }
-  if (change.is_new_rack() && has_pool_entry(rack) && settings.pool_file.empty()) {
+  if (change.is_new_rack() && has_single_device_pool(rack) && settings.pool_file.empty()) {
     return make_error(ErrorCode::conflict,
                       concatenate((rack.directory / "pool").native(), " already exists"));
   }
@@ -344,6 +339,9 @@ Status restart_pool_process(const RackLayout& rack) {
 }
 
 Status start_pool_process(const RackLayout& rack, Settings settings, StartMode mode) {
+  // The end of an interrupted conversion decides how many devices the pool has.
+  if (fs::exists(rack.get_conversion_file()))
+    RACKPOOL_TRY(change_rack(rack, [](RackChange&) { return Status{}; }));
   RACKPOOL_TRY(resolve_device_settings(rack, settings, /*reads_address_list=*/true));
   if (settings.device_count > 1) {
     return change_rack(rack, [&](RackChange& change) -> Status {

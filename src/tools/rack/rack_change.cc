@@ -9,6 +9,7 @@
 #include "tools/rack/device_memory.h"
 #include "tools/rack/kept_pool.h"
 #include "tools/rack/memory_pool.h"
+#include "tools/rack/pool_conversion.h"
 #include "tools/rack/rack_files.h"
 #include "tools/rack/teardown.h"
 
@@ -35,20 +36,36 @@ Result<RackChange> RackChange::begin(const daemon::RackLayout& rack) {
   } while (has_error(lock, ErrorCode::not_found));
   RACKPOOL_TRY(lock);
   RackChange change(rack, std::move(*lock));
-  if (!change.is_new_rack()) RACKPOOL_TRY(load_kept_pool(rack));
-  for (const fs::path& path : list_location_entries(rack)) {
+  if (!change.is_new_rack()) {
+    RACKPOOL_TRY(load_kept_pool(rack));
+    RACKPOOL_TRY(end_conversion(rack));
+  }
+  RACKPOOL_TRY(change.save_entries());
+  RACKPOOL_TRY(create_rack_files(rack, is_new_directory));
+  return change;
+}
+
+Status RackChange::save_entries() {
+  entries_.clear();
+  for (const fs::path& path : list_location_entries(rack_)) {
     std::error_code error;
     SavedEntry entry{path, fs::read_symlink(path, error)};
     if (fs::is_regular_file(fs::symlink_status(path, error))) {
       // Directly in the rack directory, it is the user's file or the pool itself.
-      if (path.parent_path() != rack.get_nodes_directory()) continue;
+      if (path.parent_path() != rack_.get_nodes_directory()) continue;
       RACKPOOL_ASSIGN(contents, daemon::read_file(path));
       entry.contents = std::move(contents);
     }
-    change.entries_.push_back(std::move(entry));
+    entries_.push_back(std::move(entry));
   }
-  RACKPOOL_TRY(create_rack_files(rack, is_new_directory));
-  return change;
+  return {};
+}
+
+Result<PoolOptions> RackChange::convert_pool(const daemon::Settings& settings,
+                                             std::optional<std::uint32_t> only_device) {
+  Result<PoolOptions> options = rack::convert_pool(rack_, settings, only_device);
+  RACKPOOL_TRY(save_entries());
+  return options;
 }
 
 Status RackChange::create_memory_pool(const PoolOptions& options) {

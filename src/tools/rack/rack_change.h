@@ -15,7 +15,7 @@ namespace rackpool::rack {
 class RackChange {
  public:
   // Creates the rack directory if necessary, locks it, and creates its nodes directory. A pool in
-  // memory that is gone is loaded from its snapshot.
+  // memory that is gone is loaded from its snapshot, and an interrupted conversion ends.
   [[nodiscard]] static Result<RackChange> begin(const daemon::RackLayout& rack);
 
   [[nodiscard]] const daemon::RackLayout& get_rack() const { return rack_; }
@@ -29,6 +29,9 @@ class RackChange {
 
   [[nodiscard]] Status create_memory_pool(const PoolOptions& options);
   [[nodiscard]] Status provide_device_memory(std::uint64_t required_bytes);
+  // See pool_conversion.h. `roll_back` does not undo it.
+  [[nodiscard]] Result<PoolOptions> convert_pool(const daemon::Settings& settings,
+                                                 std::optional<std::uint32_t> only_device);
   // `path` is missing.
   [[nodiscard]] Status create_pool_file(const std::filesystem::path& path,
                                         const PoolOptions& options);
@@ -55,6 +58,7 @@ class RackChange {
 
   RackChange(daemon::RackLayout rack, FileDescriptor lock);
 
+  [[nodiscard]] Status save_entries();
   void restore_processes() const;
   void restore_entries() const;
   [[nodiscard]] bool may_devices_hold_values() const;

@@ -73,7 +73,8 @@ Status verify_session(const PoolFile& file, const Superblock& superblock) {
 Status verify_superblock(const PoolFile& file, const Superblock& superblock) {
   if (superblock.state == PoolFileState::restoring)
     return make_pool_file_error(file.get_path(),
-                                "is partly restored; run 'rackpool restore' again");
+                                "is partly restored, or was converted to several devices; run "
+                                "'rackpool restore' again to use it");
   if (superblock.pool_id != file.get_geometry().pool_id)
     return make_restorable_error(file.get_path(), "is torn: its superblock is another pool's");
   if (superblock.is_in_use()) return verify_session(file, superblock);
