@@ -20,6 +20,7 @@ constexpr std::size_t kLookupBatchSize = 32;
 
 struct Options {
   bool is_native = false;
+  std::uint32_t device_count = 1;
   std::uint32_t node_count = 16;
   std::uint64_t key_count = 4'000'000;
   double duration_s = 3;
@@ -131,16 +132,18 @@ void run_phase(std::list<Node>& nodes, const Options& options, const Phase& phas
   const double steps_per_s = static_cast<double>(total_step_count) / elapsed_s;
   const double processor_s =
       static_cast<double>(std::clock() - initial_processor_time) / CLOCKS_PER_SEC;
-  std::cout
-      << nlohmann::ordered_json{{"phase", phase.name},
-                                {"lookups_per_s",
-                                 std::llround(steps_per_s *
-                                              static_cast<double>(phase.lookup_count))},
-                                {"puts_per_s",
-                                 std::llround(steps_per_s * static_cast<double>(phase.put_count))},
-                                // The executor is another process, and counts as one whole core.
-                                {"cores", std::round(10 * processor_s / elapsed_s + 10) / 10}}
-      << std::endl;  // NOLINT(performance-avoid-endl): a phase takes seconds.
+  std::cout << nlohmann::ordered_json{{"phase", phase.name},
+                                      {"lookups_per_s",
+                                       std::llround(steps_per_s *
+                                                    static_cast<double>(phase.lookup_count))},
+                                      {"puts_per_s",
+                                       std::llround(steps_per_s *
+                                                    static_cast<double>(phase.put_count))},
+                                      // Each device's executor is another process, and counts as
+                                      // one whole core.
+                                      {"cores", std::round(10 * processor_s / elapsed_s) / 10 +
+                                                    options.device_count}}
+            << std::endl;  // NOLINT(performance-avoid-endl): a phase takes seconds.
 }
 
 void run_benchmark(const Options& options) {
@@ -149,7 +152,8 @@ void run_benchmark(const Options& options) {
                              {.pool_bytes = (std::uint64_t{4} << 30) + options.key_count * 512,
                               .node_count = options.node_count,
                               .index_capacity = 2 * options.key_count,
-                              .is_native = options.is_native}));
+                              .is_native = options.is_native},
+                             options.device_count, /*maps_devices=*/true));
   std::list<Node> nodes;
   for (std::uint32_t id = 0; id < options.node_count; ++id)
     nodes.push_back(
@@ -161,6 +165,7 @@ void run_benchmark(const Options& options) {
     client.wait_for_puts();
   });
   std::vector<Phase> phases{
+      {.name = "get_batch", .lookup_count = 1280, .put_count = 0},
       {.name = "put"},
       {.name = "put_async", .is_async = true},
       {.name = "put_async_uniform", .is_async = true, .zipf_exponent = 0},
@@ -193,6 +198,7 @@ int main(int argc, char** argv) try {
   CLI::App parser("Times put and put_async, and prints one line of JSON for each phase.");
   parser.option_defaults()->always_capture_default();
   parser.add_flag("--native", options.is_native, "Uses the native back end instead of file");
+  parser.add_option("--devices", options.device_count)->check(CLI::Range(1, 64));
   parser.add_option("--nodes", options.node_count, "Each has one thread")
       ->check(CLI::PositiveNumber);
   parser.add_option("--keys", options.key_count)->check(CLI::PositiveNumber);

@@ -7,7 +7,7 @@
 #include "core/base/standard_descriptors.h"
 #include "core/base/text_list.h"
 #include "core/fabric/transport/file/file_fabric.h"
-#include "core/fabric/transport/local/replica_mapper.h"
+#include "core/fabric/transport/local/local_fabric.h"
 #include "core/fabric/transport/native/native_fabric.h"
 #include "core/fabric/transport/tcp/device_fabric.h"
 #include "core/fabric/transport/tcp/tcp_fabric.h"
@@ -58,9 +58,7 @@ Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
   const local::DeviceFiles files(resolve_rack_directory(resolved.rack_directory));
   if (!location.address.empty() || ::access(files.get_marker_path().c_str(), F_OK) != 0)
     return tcp::open_device_fabric(addresses, resolved.credentials_directory);
-  return tcp::open_device_fabric(
-      addresses, resolved.credentials_directory,
-      [&](const ShardMap& map) { return local::create_replica_mapper(files, map); });
+  return local::open_device_fabric(files, addresses.size());
 }
 
 }  // namespace rackpool

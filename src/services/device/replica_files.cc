@@ -356,11 +356,13 @@ Status remove_replica_directory(const fs::path& directory) {
                     concatenate("cannot remove ", directory, ": ", error.message()));
 }
 
-void remove_reset_counts(const fs::path& rack_directory) {
+void remove_local_access_files(const fs::path& rack_directory) {
   const local::DeviceFiles files(rack_directory);
   ::unlink(files.get_marker_path().c_str());
-  for (std::uint32_t id = 0; id < kMaxDeviceCount; ++id)
+  for (std::uint32_t id = 0; id < kMaxDeviceCount; ++id) {
     ::unlink(files.get_reset_count_path(DeviceId{id}).c_str());
+    ::unlink(files.get_socket_path(DeviceId{id}).c_str());
+  }
 }
 
 std::optional<SavedPool> load_saved_pool(const fs::path& directory) {

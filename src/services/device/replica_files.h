@@ -52,7 +52,7 @@ class ReplicaFiles {
 [[nodiscard]] Status remove_replica_directory(const std::filesystem::path& directory);
 
 // Deletes what the devices of a `file` pool keep beside their memories.
-void remove_reset_counts(const std::filesystem::path& rack_directory);
+void remove_local_access_files(const std::filesystem::path& rack_directory);
 
 struct SavedPool {
   PoolOptions options;

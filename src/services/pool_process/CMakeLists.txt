@@ -2,7 +2,7 @@
 
 find_package(CLI11 REQUIRED)
 
-add_library(rackpool_pool_process STATIC client_connection.cc client_session.cc
+add_library(rackpool_pool_process STATIC client_connection.cc client_session.cc pipe_server.cc
                                          pool_server.cc pool_service.cc)
 target_link_libraries(rackpool_pool_process PUBLIC rackpool_core PRIVATE OpenSSL::SSL)
 

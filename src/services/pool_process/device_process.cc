@@ -66,7 +66,7 @@ class RunningDevice final : public DeviceProcess {
 
   Status start(const daemon::RackLayout& rack, std::function<void()> on_pool_replaced) {
     RACKPOOL_TRY(prepare_store(rack.get_device(settings_.device_id).get_etcd_directory()));
-    RACKPOOL_TRY(prepare_mappings(local::DeviceFiles(rack.directory)));
+    RACKPOOL_TRY(prepare_local_access(local::DeviceFiles(rack.directory)));
     PoolOptions pool = settings_.pool;
     pool.is_remote = true;
     host_ = std::make_unique<ShardHost>(ShardHostOptions{
@@ -85,7 +85,8 @@ class RunningDevice final : public DeviceProcess {
                          .listen_address = settings_.listen_address,
                          .credentials_directory = settings_.credentials_directory,
                          .thread_count = settings_.pool_thread_count,
-                         .handle_control = [this](Bytes request) { return respond(request); }}));
+                         .handle_control = [this](Bytes request) { return respond(request); },
+                         .pipes = pipes_.get()}));
     server_ = std::move(server);
     spdlog::info("device {} is listening on {}", settings_.device_id, settings_.listen_address);
     start_threads();
@@ -100,13 +101,15 @@ class RunningDevice final : public DeviceProcess {
   }
 
  private:
-  Status prepare_mappings(const local::DeviceFiles& files) {
+  Status prepare_local_access(const local::DeviceFiles& files) {
     if (settings_.transport != daemon::Transport::file) {
       ::unlink(files.get_marker_path().c_str());
       return {};
     }
     RACKPOOL_ASSIGN(counter, ResetCounter::start(files.get_reset_count_path(identity_.device)));
     reset_counter_ = std::move(counter);
+    RACKPOOL_ASSIGN(pipes, local::PipeServer::start(files, identity_.device));
+    pipes_ = std::move(pipes);
     if (FileDescriptor(::open(files.get_marker_path().c_str(), O_CREAT | O_CLOEXEC, 0600)))
       return {};
     return make_system_error(concatenate("cannot create ", files.get_marker_path()));
@@ -305,6 +308,7 @@ class RunningDevice final : public DeviceProcess {
   std::unique_ptr<EtcdMapStore> store_;
   std::unique_ptr<EtcdSupervisor> supervisor_;
   std::unique_ptr<ResetCounter> reset_counter_;
+  std::unique_ptr<local::PipeServer> pipes_;
   std::unique_ptr<ShardHost> host_;
   std::unique_ptr<Controller> controller_;
   std::unique_ptr<tcp::DeviceServer> server_;

@@ -8,6 +8,7 @@
 #include "core/base/errors.h"
 #include "core/fabric/shard/wire.h"
 #include "services/pool_process/device_connections.h"
+#include "services/pool_process/scratch_buffer.h"
 
 namespace rackpool::tcp {
 namespace {
@@ -28,18 +29,6 @@ constexpr std::size_t kLeaseLoop = 1;
 constexpr std::size_t kFirstDataLoop = 2;
 
 using ConnectionPointer = ConnectionTable::Pointer;
-
-class ScratchBuffer final : public shard::ResponseBuffer {
- public:
-  MutableBytes reserve(std::size_t size) override {
-    return space_ = queue_.reserve(size).first(size);
-  }
-  [[nodiscard]] Bytes get_bytes(std::size_t size) const { return space_.first(size); }
-
- private:
-  ByteQueue queue_;
-  MutableBytes space_;
-};
 
 struct LoopState {
   ScratchBuffer buffer;
@@ -70,6 +59,7 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
   ~EpollDeviceServer() override {
     for (std::jthread& thread : threads_) thread.request_stop();
     threads_.clear();
+    if (options_.pipes != nullptr) options_.pipes->stop_serving();
     owned_shards_.reset();
   }
 
@@ -120,11 +110,13 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
     owned_shards_ = std::make_unique<shard::ShardServer>(options_.device, map,
                                                          static_cast<DeviceTransport&>(*this));
     shards_.store(owned_shards_.get());
+    if (options_.pipes != nullptr) options_.pipes->set_shards(*owned_shards_);
     return *owned_shards_;
   }
 
   // A connection that has lost a message must fail, so that its client repeats the request.
   void set_cut(bool drops_incoming, bool drops_outgoing) override {
+    if (options_.pipes != nullptr) options_.pipes->set_cut(drops_incoming, drops_outgoing);
     const bool was_cut = drops_incoming_.exchange(drops_incoming);
     if (!drops_outgoing_.exchange(drops_outgoing) && !was_cut) return;
     for (const auto& connection : connections_.list_connections())
@@ -293,11 +285,14 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
   }
 
   void send_response(const shard::ReplyAddress& address, Bytes response) override {
+    if ((address.connection & local::PipeServer::kConnectionBit) != 0)
+      return options_.pipes->send_response(address, response);
     send_message(address.connection, MessageKind::shard, address.tag, response);
   }
 
   // The root holds the leases.
   void send_peer_request(DeviceId device, ShardId shard, Bytes request) override {
+    if (options_.pipes != nullptr) return options_.pipes->send_peer_request(device, shard, request);
     const bool is_root = shard == kRootShard;
     send_message(peer_ids_.at(to_integer(device))[is_root ? 1 : 0].load(),
                  is_root ? MessageKind::lease : MessageKind::shard, 0, request);

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "core/fabric/shard/shard_server.h"
+#include "services/pool_process/pipe_server.h"
 
 namespace rackpool::tcp {
 
@@ -16,6 +16,8 @@ struct DeviceServerOptions {
   unsigned thread_count = 0;
   // Answers a ControlClient. Any event loop calls it, so it must not block.
   std::function<std::vector<std::byte>(Bytes)> handle_control;
+  // If set, it serves the shards too, and carries all records. It must outlive the server.
+  local::PipeServer* pipes = nullptr;
 };
 
 // Thread-safe. Destroying the server closes its connections, and destroys its ShardServer.

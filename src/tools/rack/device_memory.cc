@@ -108,7 +108,7 @@ Status remove_memory_directory(const RackLayout& rack) {
     RACKPOOL_TRY(erase_device_memory(rack, id));
     ::unlink(rack.get_device_map_file(id).c_str());
   }
-  if (is_memory_present(rack)) device::remove_reset_counts(rack.directory);
+  if (is_memory_present(rack)) device::remove_local_access_files(rack.directory);
   const fs::path directory = rack.directory / read_memory_link(rack);
   ::umount2(directory.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
   ::rmdir(directory.c_str());

@@ -1,4 +1,4 @@
-// The files of a rack's devices that nodes map on the `file` back end.
+// The files of a rack's devices that nodes use on the `file` back end.
 #pragma once
 
 #include <atomic>
@@ -30,6 +30,9 @@ struct DeviceFiles {
   // Outside the device's memory, so that old memory cannot bring back an old count.
   [[nodiscard]] std::filesystem::path get_reset_count_path(DeviceId device) const {
     return directory / concatenate(to_integer(device), ".reset");
+  }
+  [[nodiscard]] std::filesystem::path get_socket_path(DeviceId device) const {
+    return directory / concatenate(to_integer(device), ".socket");
   }
   // Exists if the devices serve the `file` back end.
   [[nodiscard]] std::filesystem::path get_marker_path() const { return directory / "file"; }

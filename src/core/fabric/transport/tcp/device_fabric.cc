@@ -281,8 +281,7 @@ class DeviceChannel final : public shard::Channel {
 }  // namespace
 
 Result<std::shared_ptr<Fabric>> open_device_fabric(
-    const std::vector<std::string>& addresses, const std::filesystem::path& credentials_directory,
-    const shard::MapperFactory& create_mapper) {
+    const std::vector<std::string>& addresses, const std::filesystem::path& credentials_directory) {
   RACKPOOL_ASSIGN(context, create_tls_context(credentials_directory, TlsRole::node));
   const auto directory = std::make_shared<DeviceDirectory>();
   directory->context.reset(context.release());
@@ -296,7 +295,7 @@ Result<std::shared_ptr<Fabric>> open_device_fabric(
       [directory](std::uint64_t node_count) {
         return std::make_unique<DeviceChannel>(directory, node_count);
       },
-      addresses.size(), std::chrono::seconds(5), create_mapper,
+      addresses.size(), std::chrono::seconds(5), /*create_mapper=*/{},
       [directory, addresses](const ShardMap& map) {
         const std::scoped_lock lock(directory->mutex);
         directory->addresses = map.extend_addresses(addresses);

@@ -1,0 +1,335 @@
+#include "services/pool_process/pipe_server.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <boost/unordered/unordered_map.hpp>
+#include <thread>
+
+#include "core/base/file_descriptor.h"
+#include "core/fabric/shard/wire.h"
+#include "core/fabric/transport/local/pipe.h"
+#include "services/pool_process/scratch_buffer.h"
+
+namespace rackpool::local {
+namespace {
+
+using namespace std::chrono_literals;
+
+// No further request of a connection is read while more than this is waiting to be sent.
+constexpr std::size_t kMaxUnsentResponseBytes = std::size_t{1} << 20;
+// A head sends the records again that this limit drops.
+constexpr std::size_t kMaxUnsentRecordBytes = std::size_t{64} << 20;
+// Of one connection in one round.
+constexpr std::size_t kMaxServedBytes = 64 << 10;
+constexpr Duration kReconnectInterval = 20ms;
+// While the thread polls rings: how often it checks the sockets, and for how long it polls a ring
+// that stays empty.
+constexpr Duration kSocketCheckInterval = 4us;
+constexpr Duration kMaxIdleDuration = 4ms;
+
+// The ids of epoll events that belong to no connection.
+constexpr std::uint64_t kListenerId = 0;
+constexpr std::uint64_t kInboxId = 1;
+
+struct Connection {
+  template <typename... Arguments>
+  explicit Connection(Arguments&&... arguments) : pipe(std::forward<Arguments>(arguments)...) {}
+
+  Pipe pipe;
+  std::uint64_t id = 0;
+  // Set if this device has connected, and so receives responses.
+  std::optional<DeviceId> peer;
+  // Of the lease lane's latest request that had one.
+  Incarnation lease_issuer = Incarnation::none;
+  bool is_polled = false;
+  TimePoint last_use_time;
+};
+
+// A message that another thread sends. It is a request if it has a peer.
+struct InboxMessage {
+  std::optional<DeviceId> peer;
+  shard::ReplyAddress address;
+  std::vector<std::byte> bytes;
+};
+
+thread_local const PipeServer* current_server = nullptr;
+
+class PollingServer final : public PipeServer {
+ public:
+  PollingServer(DeviceFiles files, ProcessLocalDescriptor listener)
+      : files_(std::move(files)), listener_(std::move(listener)) {}
+  ~PollingServer() override { PollingServer::stop_serving(); }
+
+  Status start_thread() {
+    if (!add_to_epoll(listener_.get(), kListenerId, EPOLLET) ||
+        !add_to_epoll(inbox_event_.get(), kInboxId, EPOLLET))
+      return make_system_error("cannot wait for pipes");
+    thread_ = std::jthread([this](const std::stop_token& stop_token) {
+      current_server = this;
+      while (!stop_token.stop_requested()) {
+        if (run_round()) continue;
+        now_ < spin_end_time_ ? __builtin_ia32_pause() : sleep_until_event();
+      }
+    });
+    pthread_setname_np(thread_.native_handle(), "device-pipes");
+    return {};
+  }
+
+  void set_shards(shard::ShardServer& shards) override {
+    pool_id_ = shards.get_map()->geometry.pool_id;
+    spin_duration_ = get_spin_duration(shards.get_map()->device_count);
+    shards_.store(&shards);
+  }
+
+  void stop_serving() override {
+    thread_.request_stop();
+    ::eventfd_write(inbox_event_.get(), 1);
+    thread_ = {};
+  }
+
+  // A connection that has lost a message must fail, so that its client repeats the request.
+  void set_cut(bool drops_incoming, bool drops_outgoing) override {
+    const bool was_cut = drops_incoming_.exchange(drops_incoming);
+    if (drops_outgoing_.exchange(drops_outgoing) || was_cut) must_close_all_.store(true);
+    ::eventfd_write(inbox_event_.get(), 1);
+  }
+
+  void send_response(const shard::ReplyAddress& address, Bytes response) override {
+    send_message(std::nullopt, address, response);
+  }
+  void send_peer_request(DeviceId device, ShardId, Bytes request) override {
+    send_message(device, {}, request);
+  }
+
+ private:
+  bool add_to_epoll(int descriptor, std::uint64_t id, std::uint32_t flags = 0) {
+    epoll_event event{.events = EPOLLIN | flags, .data = {.u64 = id}};
+    return ::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+  }
+
+  // The inbox goes first, which keeps each stream's records in order.
+  void send_message(std::optional<DeviceId> peer, const shard::ReplyAddress& address, Bytes bytes) {
+    if (current_server == this) {
+      queue_inbox_messages();
+      return queue_message(peer, address, bytes);
+    }
+    const std::lock_guard lock(inbox_mutex_);
+    inbox_.push_back({peer, address, {bytes.begin(), bytes.end()}});
+    if (!has_inbox_messages_.exchange(true)) ::eventfd_write(inbox_event_.get(), 1);
+  }
+
+  void queue_inbox_messages() {
+    if (!has_inbox_messages_.load()) return;
+    std::unique_lock lock(inbox_mutex_);
+    const std::vector<InboxMessage> messages = std::exchange(inbox_, {});
+    has_inbox_messages_.store(false);
+    lock.unlock();
+    for (const auto& [peer, address, bytes] : messages) queue_message(peer, address, bytes);
+  }
+
+  void queue_message(std::optional<DeviceId> peer, const shard::ReplyAddress& address,
+                     Bytes bytes) {
+    Connection* const connection = peer ? connect_peer(*peer) : find_connection(address.connection);
+    if (connection == nullptr || drops_outgoing_.load() ||
+        (peer && connection->pipe.get_unsent_bytes() > kMaxUnsentRecordBytes)) {
+      return;
+    }
+    connection->pipe.queue_message(address.tag, bytes);
+    mark_used(*connection);
+    if (std::ranges::count(unsent_, connection) == 0) unsent_.push_back(connection);
+  }
+
+  Connection* find_connection(std::uint64_t id) {
+    const auto found = connections_.find(id);
+    return found != connections_.end() ? found->second.get() : nullptr;
+  }
+
+  Connection* add_connection(std::unique_ptr<Connection> connection) {
+    const std::uint64_t id = connection->id = ++last_id_;
+    if (connection->pipe.has_failed() || !add_to_epoll(connection->pipe.get_descriptor(), id))
+      return nullptr;
+    return (connections_[id] = std::move(connection)).get();
+  }
+
+  Connection* connect_peer(DeviceId device) {
+    auto& [connection, next_attempt_time] = peers_.at(to_integer(device));
+    if (connection != nullptr || now_ < next_attempt_time) return connection;
+    next_attempt_time = now_ + kReconnectInterval;
+    connection = add_connection(
+        std::make_unique<Connection>(files_.get_socket_path(device), Pipe::kMaxRingBytes));
+    if (connection != nullptr) connection->peer = device;
+    return connection;
+  }
+
+  // The caller removes it from `polled_`.
+  void remove_connection(Connection& connection) {
+    if (connection.peer) peers_[to_integer(*connection.peer)].first = nullptr;
+    std::erase(unsent_, &connection);
+    connections_.erase(std::uint64_t{connection.id});
+  }
+
+  void mark_used(Connection& connection) {
+    connection.last_use_time = now_;
+    if (std::exchange(connection.is_polled, true)) return;
+    connection.pipe.start_polling();
+    polled_.push_back(&connection);
+  }
+
+  [[nodiscard]] static bool can_receive(const Connection& connection) {
+    return connection.peer || connection.pipe.get_unsent_bytes() <= kMaxUnsentResponseBytes;
+  }
+
+  void stop_polling_unused_since(TimePoint time) {
+    std::erase_if(polled_, [&](Connection* connection) {
+      if (connection->last_use_time > time) return false;
+      connection->is_polled = !connection->pipe.stop_polling(can_receive(*connection));
+      if (connection->is_polled) connection->pipe.start_polling();
+      return !connection->is_polled;
+    });
+  }
+
+  // After a failure, such as for lack of descriptors, the next connection tries again.
+  void accept_connections() {
+    const auto accept = [&] {
+      return ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
+    };
+    while (ProcessLocalDescriptor socket = ProcessLocalDescriptor::create(accept))
+      add_connection(std::make_unique<Connection>(std::move(socket)));
+  }
+
+  void handle_socket_events(int timeout_ms) {
+    std::array<epoll_event, 64> events;
+    const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+    now_ = std::chrono::steady_clock::now();
+    next_socket_check_time_ = now_ + kSocketCheckInterval;
+    for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+      if (event.data.u64 == kListenerId) accept_connections();
+      if (Connection* const connection = find_connection(event.data.u64)) {
+        connection->pipe.handle_socket_event();
+        mark_used(*connection);
+      }
+    }
+    queue_inbox_messages();
+    send_queued_messages();
+    if (!must_close_all_.load() || !must_close_all_.exchange(false)) return;
+    polled_.clear();
+    while (!connections_.empty()) remove_connection(*connections_.begin()->second);
+  }
+
+  void send_queued_messages() {
+    for (Connection* const connection : unsent_) connection->pipe.send_queued();
+    unsent_.clear();
+  }
+
+  void sleep_until_event() {
+    stop_polling_unused_since(now_);
+    handle_socket_events(polled_.empty() ? -1 : 0);
+  }
+
+  // Returns whether it has received a message. Further ones may then be in private memory.
+  bool run_round() {
+    now_ = std::chrono::steady_clock::now();
+    if (now_ >= next_socket_check_time_) handle_socket_events(0);
+    bool has_received = false;
+    for (std::size_t index = 0; index < polled_.size(); ++index) {
+      Connection& connection = *polled_[index];
+      has_received |= serve_connection(connection);
+      if (!connection.pipe.has_failed()) continue;
+      const Incarnation issuer = connection.lease_issuer;
+      polled_.erase(polled_.begin() + static_cast<std::ptrdiff_t>(index--));
+      remove_connection(connection);
+      if (issuer != Incarnation::none && !drops_incoming_.load())
+        shards_.load()->detach_port(issuer);
+      send_queued_messages();
+    }
+    if (now_ >= next_idle_check_time_) {
+      stop_polling_unused_since(now_ - kMaxIdleDuration);
+      next_idle_check_time_ = now_ + kMaxIdleDuration / 4;
+    }
+    return has_received;
+  }
+
+  bool serve_connection(Connection& connection) {
+    connection.pipe.send_queued();
+    std::size_t served_bytes = 0;
+    while (served_bytes < kMaxServedBytes && can_receive(connection)) {
+      const std::optional<Message> message = connection.pipe.receive_message();
+      if (!message) break;
+      served_bytes += 1 + message->bytes.size();
+      if (!drops_incoming_.load()) served_bytes += handle_message(connection, *message);
+    }
+    if (served_bytes == 0) return false;
+    connection.last_use_time = now_;
+    send_queued_messages();
+    return true;
+  }
+
+  // Returns the size of the immediate response.
+  std::size_t handle_message(Connection& connection, const Message& message) {
+    shard::ShardServer* const shards = shards_.load();
+    if (connection.peer) {
+      shards->handle_peer_response(message.bytes);
+      return 0;
+    }
+    const shard::ReplyAddress address{connection.id, message.tag};
+    if (shards == nullptr) {
+      const shard::ResponseHeader refusal{shard::ResponseStatus::wrong_term};
+      send_response(address, shard::get_value_bytes(refusal));
+      return 0;
+    }
+    const auto header = shard::WireReader(message.bytes).read_value<shard::RequestHeader>();
+    if (connection.pipe.get_ring_bytes() == Pipe::kMinRingBytes) {
+      if (header.issuer != Incarnation::none && header.pool_id == pool_id_)
+        connection.lease_issuer = header.issuer;
+    } else if (header.shard != kRootShard || header.type != shard::RequestType::replicate) {
+      // Leases alone, and their records, keep no device polling.
+      spin_end_time_ = now_ + spin_duration_;
+    }
+    const std::optional<std::size_t> size = shards->handle_request(message.bytes, address, buffer_);
+    if (size) send_response(address, buffer_.get_bytes(*size));
+    return size.value_or(0);
+  }
+
+  const DeviceFiles files_;
+  const ProcessLocalDescriptor listener_;
+  const FileDescriptor epoll_{::epoll_create1(EPOLL_CLOEXEC)};
+  const FileDescriptor inbox_event_{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  // Both are set before `shards_`.
+  std::uint64_t pool_id_ = 0;
+  Duration spin_duration_{};
+  std::atomic<shard::ShardServer*> shards_{nullptr};
+  std::atomic<bool> drops_incoming_{false};
+  std::atomic<bool> drops_outgoing_{false};
+  std::atomic<bool> must_close_all_{false};
+  std::mutex inbox_mutex_;
+  std::vector<InboxMessage> inbox_;
+  std::atomic<bool> has_inbox_messages_{false};
+
+  // The rest belongs to `thread_`.
+  boost::unordered_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+  std::uint64_t last_id_ = kConnectionBit;
+  std::vector<Connection*> polled_;
+  // Those with messages that are queued, but not published.
+  std::vector<Connection*> unsent_;
+  // By device: its connection or null, and the time of the next attempt to connect.
+  std::array<std::pair<Connection*, TimePoint>, kMaxDeviceCount> peers_{};
+  tcp::ScratchBuffer buffer_;
+  TimePoint now_;
+  TimePoint spin_end_time_;
+  TimePoint next_socket_check_time_;
+  TimePoint next_idle_check_time_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<PipeServer>> PipeServer::start(const DeviceFiles& files, DeviceId device) {
+  RACKPOOL_ASSIGN(listener, listen_for_pipes(files.get_socket_path(device)));
+  auto server = std::make_unique<PollingServer>(files, std::move(listener));
+  RACKPOOL_TRY(server->start_thread());
+  return server;
+}
+
+}  // namespace rackpool::local
