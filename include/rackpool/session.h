@@ -211,6 +211,14 @@ class Session {
       const ScanOptions& options, std::uint64_t cursor,
       const std::function<bool(const ScanEntry&)>& visit);
 
+  // Raises the pool's `index_capacity` while all nodes keep working, and evicts pages if it needs
+  // their memory. Fails with `invalid_argument` if `capacity` is below the current one, and with
+  // `full` if it does not fit. After an interruption it completes or has no effect, and may be
+  // repeated. `report_progress` receives the initialised and the total bytes.
+  [[nodiscard]] Status grow_index(
+      std::uint64_t capacity,
+      const std::function<void(std::uint64_t, std::uint64_t)>& report_progress = {});
+
   // On a full pool, waits a bounded time for reclamation (not inside a read section) and then
   // fails with `full`. So does `publish`, because a draft reserves no block.
   [[nodiscard]] Result<Draft> allocate(Key key, std::size_t value_size);

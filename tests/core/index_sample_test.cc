@@ -87,10 +87,11 @@ TEST_F(IndexSampleTest, EachBucketIsInExactlyOneRow) {
   Layout layout = detail::Access::get_member(node)->layout;
   for (const std::uint64_t bucket_count : {2, 1000, 1024, 1025, 2047, 8192, 12'345}) {
     layout.index.bucket_count = bucket_count;
+    layout = layout.clone();
     for (const std::uint64_t row_count : {1, 3, 64}) {
       std::vector<int> read_counts(bucket_count);
       for (std::uint64_t row = 0; row * kSampleRowBucketCount < bucket_count; row += row_count) {
-        for (const PoolRange& range : get_sample_ranges(layout, row, row_count)) {
+        for (const PoolRange& range : get_sample_ranges(layout, 0, row, row_count)) {
           const std::uint64_t first_bucket = (range.offset - layout.index.offset) / kLineBytes;
           for (std::uint64_t index = 0; index < range.size / kLineBytes; ++index)
             ++read_counts.at(first_bucket + index);
@@ -108,7 +109,7 @@ TEST_F(IndexSampleTest, KeysOutsideTheSampleCountTowardsTheQuota) {
   Session session = get_or_throw(node.open_session());
   const Layout& layout = detail::Access::get_member(node)->layout;
   std::set<PoolOffset> sampled_buckets;
-  for (const PoolRange& range : get_sample_ranges(layout, 0, 1)) {
+  for (const PoolRange& range : get_sample_ranges(layout, 0, 0, 1)) {
     for (std::uint64_t position = 0; position < range.size; position += kLineBytes)
       sampled_buckets.insert(range.offset + position);
   }

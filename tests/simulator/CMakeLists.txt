@@ -48,10 +48,20 @@ add_simulator_test(seeds.devices --features devices ${device_options})
 add_divided_simulator_test(regression_seeds 6
                            --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
 add_simulator_test(seeds.mapped_devices --features mapped_devices ${device_options})
+set(growth_seed_count 600)
+if(RACKPOOL_SANITIZER)
+  set(growth_seed_count 100)
+endif()
+add_simulator_test(seeds.growth --features growth --seed-count ${growth_seed_count})
+math(EXPR growth_seed_count "${growth_seed_count} / 5")
+foreach(back_end devices mapped_devices)
+  add_simulator_test(seeds.growth_on_${back_end} --features growth ${back_end}
+                     --seed-count ${growth_seed_count})
+endforeach()
 add_simulator_test(large_rack --node-count 160 --seed-count 3)
 add_divided_simulator_test(large_remote_rack 3 --node-count 160 --seed-count 3 --features remote)
 
-foreach(scenario insert replace erase transaction lock page_load eviction cleaning recovery)
+foreach(scenario insert replace erase transaction lock page_load eviction cleaning recovery growth)
   add_simulator_test(crash_points.${scenario} --crash-points ${scenario}
                      --schedule-count ${schedule_count})
 endforeach()

@@ -162,6 +162,16 @@ const std::vector<Scenario>& get_scenarios() {
        "orphaned_tentative_slot_cleared",
        crash_peer_during_insert,
        wait_for_rollback},
+      {"growth",
+       {"operator"},
+       "level_activated",
+       write_on_peer,
+       [](const Stage& stage) {
+         stage.run_client(kVictim, [](Client& client) { client.grow_index(400); });
+         stage.run_client(kPeer, [](Client& client) {
+           for (KeyIndex key = 3; key < 8; ++key) client.put_value(key, 16);
+         });
+       }},
   };
   return scenarios;
 }

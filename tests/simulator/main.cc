@@ -211,6 +211,9 @@ int run_program(int argument_count, char** argument_values) {
   if (std::ranges::count(arguments.features, "devices") != 0 &&
       arguments.first_seed < kFirstShardedSeed)
     arguments.first_seed += kFirstShardedSeed;
+  if (std::ranges::count(arguments.features, "growth") != 0 &&
+      arguments.first_seed % kFirstShardedSeed < kFirstGrowthSeed)
+    arguments.first_seed += kFirstGrowthSeed;
   // The trace must be complete even if the run ends in a failed assertion.
   if (arguments.traced_case) std::setvbuf(stdout, nullptr, _IOLBF, 0);
   if (!arguments.scenario.empty()) return enumerate_crash_points(arguments);

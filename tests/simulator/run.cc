@@ -36,6 +36,10 @@ RunResult run_random_rack(const Configuration& configuration, std::ostream* trac
           run_workload(world, node, [&] { return has_ended() || process.is_leaving; });
         });
       }
+      if (!configuration.has_growth) return;
+      started_rack.start_application_task(process, "grower", [&](Node& node) {
+        run_growth(world, node, [&] { return has_ended() || process.is_leaving; });
+      });
     });
     for (std::uint32_t id = 0; id < rack.get_node_count(); ++id) rack.start_node(NodeId{id});
     FaultInjector faults(world, rack);

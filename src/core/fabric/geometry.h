@@ -68,10 +68,13 @@ struct Permission {
   static constexpr int kLabelShift = 56;
   // The bit of `label` for an owner that publishes nothing outside the sealed prefix.
   static constexpr std::uint8_t kRewritableLabel = 16;
+  // The whole `label` of a segment that holds buckets of the index.
+  static constexpr std::uint8_t kIndexLabel = 128;
 
   Incarnation owner = Incarnation::none;
   bool is_writable = false;
-  // Eight bits for the layers above, which the fabric interprets only in `is_write_once`.
+  // Eight bits for the layers above, which the fabric interprets only in `is_write_once` and
+  // `holds_index`.
   std::uint16_t label = 0;
   // The prefix that even the owner cannot write. A multiple of kSealBytes, and at most the
   // segment's size.
@@ -91,6 +94,8 @@ struct Permission {
   [[nodiscard]] constexpr bool is_write_once() const {
     return label != 0 && (label & kRewritableLabel) == 0;
   }
+  // Whether the segment accepts compare-exchanges from any node, and no line writes.
+  [[nodiscard]] constexpr bool holds_index() const { return label == kIndexLabel && !is_writable; }
   // Returns the size of the segment's prefix that `issuer` cannot write.
   [[nodiscard]] constexpr std::uint64_t get_read_only_bytes(Incarnation issuer,
                                                             std::uint64_t segment_bytes) const {

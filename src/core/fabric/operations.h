@@ -17,9 +17,9 @@ struct WordOperation {
     store,
     // On control words only.
     fetch_add,
-    // On control words, and on permission words. A permission changes only if `expected` names no
-    // owner or this incarnation, or its owner's port allows a takeover, and `operand` names no
-    // owner or this incarnation.
+    // On control words, words of index segments, and permission words. A permission changes only if
+    // `expected` names no owner or this incarnation, or its owner's port allows a takeover, and
+    // `operand` names no owner or this incarnation.
     compare_exchange,
     // The same, but only if the previous operation of its `execute` call is a compare-exchange of
     // either kind that has succeeded. Otherwise it is skipped: it has no effect, and its result is

@@ -31,8 +31,12 @@ inline constexpr std::uint8_t kRetiredLabel = 32;
 // A closed segment that nobody may reopen, because a destination holds copies of all its values.
 // The summary omits this bit.
 inline constexpr std::uint8_t kVictimLabel = 64;
-// Reserved, and not set so far: the segment holds buckets of a further index level.
-inline constexpr std::uint8_t kIndexLabel = 128;
+
+// Of a segment of a published index level, which keeps it for good.
+[[nodiscard]] inline Permission make_index_permission(const Geometry& geometry,
+                                                      Incarnation owner = Incarnation::none) {
+  return {owner, false, Permission::kIndexLabel, geometry.get_segment_bytes()};
+}
 
 [[nodiscard]] constexpr std::uint8_t get_label(ObjectKind kind, std::uint8_t extra_label = 0) {
   return (kind == ObjectKind::page ? kPageLabel : kValueLabel) | extra_label;
@@ -101,10 +105,11 @@ struct Segment {
   }
   // Whether only a stray store can have written the permission word.
   [[nodiscard]] bool is_malformed(const Geometry& geometry) const {
-    if (is_free() || is_closed()) return false;
+    if (is_free() || is_closed() || permission == make_index_permission(geometry)) return false;
     const bool has_valid_label = permission.is_writable
                                      ? has_label(permission, 0) || has_label(permission, kCopyLabel)
-                                     : is_retired() || has_label(permission, kUnscannedLabel) ||
+                                     : is_retired() || permission.holds_index() ||
+                                           has_label(permission, kUnscannedLabel) ||
                                            has_label(permission, kCopyLabel);
     return !has_valid_label || to_integer(permission.owner) < kMaxNodeCount ||
            to_integer(get_node_id(permission.owner)) >= geometry.port_count;

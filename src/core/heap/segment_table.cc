@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "core/heap/pin_table.h"
+#include "core/layout/level_directory.h"
 
 namespace rackpool {
 namespace {
@@ -24,7 +25,8 @@ constexpr std::uint64_t kGarbageInverse = 0xf1de83e19937733d;
 static_assert(kGarbageMultiplier * kGarbageInverse == 1);
 
 void decode_garbage(std::uint64_t word, SegmentState& state) {
-  const std::uint64_t count = (word - kNoGarbageWord) * kGarbageInverse;
+  const std::uint64_t count =
+      state.permission.holds_index() ? 0 : (word - kNoGarbageWord) * kGarbageInverse;
   const std::uint64_t low_bytes = static_cast<std::uint32_t>(count) * kLineBytes;
   const std::uint64_t high_bytes = (count >> 32) * kLineBytes;
   const bool is_page = state.get_kind() == ObjectKind::page;
@@ -53,7 +55,9 @@ std::vector<Segment> SegmentTable::load_owned() {
   std::vector<Segment> segments;
   for (std::uint32_t id = 0; id < words.size(); ++id) {
     const Segment segment{SegmentId{id}, Permission::decode(words[id])};
-    if (!segment.is_free() && !segment.is_closed()) segments.push_back(segment);
+    if (!segment.is_free() && !segment.is_closed() &&
+        segment.permission != make_index_permission(layout_.geometry))
+      segments.push_back(segment);
   }
   return segments;
 }
@@ -191,6 +195,7 @@ std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample,
 
 std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label) {
   Segment segment{id, {}};
+  if (return_to_index(segment)) return std::nullopt;
   if (!change_permission(segment, {port_.get_incarnation(), true, label})) return std::nullopt;
   std::array<std::uint64_t, kSegmentWordCount> previous{};
   port_.load_words(get_word_offset(id, 0), previous);
@@ -378,6 +383,40 @@ void SegmentTable::free_segment(const Segment& segment) {
   execute_owned(changes);
 }
 
+void SegmentTable::seal_for_index(Segment& segment) {
+  const Permission sealed = make_index_permission(layout_.geometry, port_.get_incarnation());
+  WordOperation change = make_change(segment, sealed);
+  execute_owned({&change, 1});
+  segment.permission = sealed;
+}
+
+void SegmentTable::release_to_index(std::span<const Segment> segments) {
+  std::vector<WordOperation> changes;
+  for (const Segment& segment : segments)
+    changes.push_back(make_change(segment, make_index_permission(layout_.geometry)));
+  execute_owned(changes);
+}
+
+bool SegmentTable::return_to_index(Segment segment) {
+  if (RACKPOOL_MUTANT(recover_published_level) || !layout_.levels->has_segment(segment.id))
+    return false;
+  RACKPOOL_EVENT(segment_returned_to_index, to_integer(segment.id));
+  change_permission(segment, make_index_permission(layout_.geometry));
+  return true;
+}
+
+void SegmentTable::repair_index_permissions() {
+  const IndexLevels& levels = *layout_.levels;
+  std::vector<WordOperation> loads(levels.get_segment_count());
+  for (std::size_t index = 0; index < loads.size(); ++index)
+    loads[index].offset = layout_.geometry.get_permission_offset(levels.get_segment(index));
+  port_.execute_by_shard(loads);
+  for (std::size_t index = 0; index < loads.size(); ++index) {
+    const Permission permission = Permission::decode(loads[index].result);
+    if (!permission.holds_index()) return_to_index({levels.get_segment(index), permission});
+  }
+}
+
 bool SegmentTable::confirm_summary(const SegmentState& state) {
   const SegmentSummary summary = state.get_summary();
   if (summary.label == (state.permission.label & ~kVictimLabel) &&
@@ -393,6 +432,10 @@ bool SegmentTable::confirm_summary(const SegmentState& state) {
 // A cleaner links copies only after its summary includes them, so the prefix may be the longer. A
 // destination without a prefix may be about to be bound.
 std::vector<Segment> SegmentTable::take_over_orphans(std::span<const Segment> orphans) {
+  // A revoked grower may have published its level after this node's agent last looked.
+  if (std::ranges::any_of(orphans, &Permission::holds_index, &Segment::permission) &&
+      !RACKPOOL_MUTANT(recover_level_without_refresh) && !LevelDirectory(layout_).refresh(port_))
+    port_.detach();
   const std::vector<WordOperation> summaries = load_fields(orphans, kSummaryField);
   const std::vector<WordOperation> bindings = load_fields(orphans, kAuxiliaryField);
   std::vector<Segment> unscanned;
@@ -415,7 +458,11 @@ std::vector<Segment> SegmentTable::take_over_orphans(std::span<const Segment> or
 }
 
 void SegmentTable::request_audit(std::span<const Segment> segments) {
-  const std::vector<Segment> taken = take_ownership(segments, [this](Permission permission) {
+  std::vector<Segment> others;
+  for (const Segment& segment : segments) {
+    if (!return_to_index(segment)) others.push_back(segment);
+  }
+  const std::vector<Segment> taken = take_ownership(others, [this](Permission permission) {
     return Permission{.label = get_label(get_kind(permission), kUnscannedLabel),
                       .sealed_bytes = layout_.geometry.get_segment_bytes()};
   });

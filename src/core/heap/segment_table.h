@@ -5,6 +5,7 @@
 // 2. Objects and fillers cover the sealed prefix without a gap, unless it is unscanned or untiled.
 // 3. A segment is reused, reopened, cleaned or taken over without an audit only if its summary
 //    confirms its permission word.
+// 4. A segment of a published index level is never audited or claimed, whatever its words say.
 #pragma once
 
 #include <functional>
@@ -37,7 +38,8 @@ class SegmentTable {
   SegmentTable(Port& port, const Layout& layout, Runtime& runtime)
       : port_(port), layout_(layout), runtime_(runtime) {}
 
-  // Returns the segments that are neither free nor closed, in one round trip.
+  // Returns the segments that are neither free, closed nor released to the index, in one round
+  // trip.
   [[nodiscard]] std::vector<Segment> load_owned();
   [[nodiscard]] SegmentState load_state(SegmentId id);
   // Returns segments that are spread evenly over the pool, and depend on `seed` alone.
@@ -79,13 +81,20 @@ class SegmentTable {
   // Frees an owned segment that neither a slot nor a read section references.
   void free_segment(const Segment& segment);
 
+  // Makes an open segment of this node one that holds buckets. This node still owns it.
+  void seal_for_index(Segment& segment);
+  // Gives up such segments, whose level is published.
+  void release_to_index(std::span<const Segment> segments);
+  // Restores each damaged permission word of the known levels' segments.
+  void repair_index_permissions();
+
   // Returns whether the summary confirms `state`, a closed segment's. Otherwise it also calls
   // `request_audit`. The summary must have been loaded after the permission word.
   [[nodiscard]] bool confirm_summary(const SegmentState& state);
   // Takes ownership of revoked nodes' segments. Returns those that are retired or are unbound
   // destinations, and calls `request_audit` for the others.
   [[nodiscard]] std::vector<Segment> take_over_orphans(std::span<const Segment> orphans);
-  // Takes ownership of `segments` as unscanned.
+  // Takes ownership of `segments` as unscanned, but returns those of a known level to the index.
   void request_audit(std::span<const Segment> segments);
   [[nodiscard]] bool has_unscanned() const { return has_unscanned_.load(); }
   // Removes and returns the segments that `request_audit` has taken.
@@ -119,6 +128,8 @@ class SegmentTable {
   std::vector<WordOperation> load_fields(std::span<const Segment> segments,
                                          std::size_t field_position);
   std::optional<Segment> try_claim(SegmentId id, std::uint8_t label);
+  // If a known level has `segment`, gives it the permission of the index and returns true.
+  bool return_to_index(Segment segment);
 
   Port& port_;
   const Layout& layout_;

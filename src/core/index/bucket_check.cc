@@ -16,10 +16,14 @@ bool is_bucket_damaged(const Layout& layout, PoolOffset bucket, BucketWords word
   return false;
 }
 
-bool may_be_lost(const Layout& layout, const Probe& probe, PairWords words) {
-  return probe.get_kind() == ObjectKind::value &&
-         (is_bucket_damaged(layout, probe.buckets.lines[0], words.first<kWordsPerLine>()) ||
-          is_bucket_damaged(layout, probe.buckets.lines[1], words.last<kWordsPerLine>()));
+std::optional<PoolOffset> find_lost_bucket(const Layout& layout, ObjectKind kind, KeyLines lines,
+                                           KeyWords words) {
+  for (std::size_t index = 0; kind == ObjectKind::value && index < lines.size(); ++index) {
+    if (is_bucket_damaged(layout, lines[index],
+                          words.subspan(index * kWordsPerLine).first<kWordsPerLine>()))
+      return lines[index];
+  }
+  return std::nullopt;
 }
 
 tl::unexpected<Error> make_loss_error(const Port& port) {

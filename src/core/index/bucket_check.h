@@ -7,7 +7,7 @@
 #pragma once
 
 #include "core/fabric/port.h"
-#include "core/index/slot.h"
+#include "core/index/key_buckets.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
@@ -44,9 +44,10 @@ inline constexpr Slot kLostSlot{std::uint64_t{1} << 40};
 // Whether `bucket`, which holds `words`, has a malformed slot.
 [[nodiscard]] bool is_bucket_damaged(const Layout& layout, PoolOffset bucket, BucketWords words);
 
-// Whether the key of `probe`, which its buckets `words` lack, may have had a slot that is now
-// malformed. For a page that is an eviction.
-[[nodiscard]] bool may_be_lost(const Layout& layout, const Probe& probe, PairWords words);
+// For a key of `kind` that is in none of `words`, the slots of its buckets `lines`. Returns a
+// bucket in which it may have had a slot that is now malformed. For a page that is an eviction.
+[[nodiscard]] std::optional<PoolOffset> find_lost_bucket(const Layout& layout, ObjectKind kind,
+                                                         KeyLines lines, KeyWords words);
 
 [[nodiscard]] tl::unexpected<Error> make_loss_error(const Port& port);
 

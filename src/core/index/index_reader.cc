@@ -42,8 +42,9 @@ void IndexReader::grow_scratch(std::size_t lookup_count) {
   const std::size_t count = std::bit_ceil(std::min(lookup_count, kMaxBatchSize));
   if (count <= reserved_count_) return;
   hashes_.resize(count);
-  lines_.resize(2 * count);
-  words_.resize(kPairSlotCount * count);
+  lines_.resize(2 * kMaxLevelCount * count);
+  words_.resize(kMaxKeySlotCount * count);
+  searches_.resize(count);
   candidates_.resize(count);
   loads_.resize(count);
   const std::size_t whole_bytes = std::min(kMaxWholeBlockBytes, port_.get_round_trip_bytes());
@@ -176,14 +177,14 @@ bool IndexReader::defer_if_over_budget(const Batch& batch, std::size_t lookup_in
   return is_exhausted;
 }
 
-void IndexReader::search_buckets(const Batch& batch, PairWords words, const Candidate& loaded,
-                                 Bytes loaded_object) {
+void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords words,
+                                 const Candidate& loaded, Bytes loaded_object) {
   Lookup& lookup = batch.lookups[loaded.lookup_index];
   if (!is_valid_key(batch.kind, lookup.key))
     return record_failure({&lookup, batch.kind}, ErrorCode::invalid_argument);
   const Probe probe(layout_, batch.kind, lookup.key, hashes_[loaded.lookup_index]);
-  std::uint32_t matches =
-      match_tag(words, probe.tag) | match_tag(words, probe.tag | Slot::kTentativeTag);
+  PositionMask matches =
+      match_key_tag(words, probe.tag) | match_key_tag(words, probe.tag | Slot::kTentativeTag);
   Slot damaged_slot;
   LineAlignedVector<std::byte>& buffer = other_object_;
   for (; matches != 0; matches &= matches - 1) {
@@ -194,7 +195,7 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
       slot = Slot(probe.tag, slot.get_offset(), get_size_class(kLineBytes));
     while (slot.is_marker()) {
       if (++marker_count_ > TransactionTable::kMaxSectionMarkerCount) return defer_lookup(lookup);
-      const PoolOffset offset = probe.buckets.get_slot_offset(position);
+      const PoolOffset offset = get_slot_offset(lines, position);
       bool is_pending = false;
       slot = TransactionTable(port_, layout_).resolve_marker(offset, slot, &is_pending);
       if (is_pending) trace_.pending_slot = offset;
@@ -216,11 +217,8 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   }
   if (!damaged_slot.is_empty()) {
     record_failure({&lookup, batch.kind, damaged_slot}, ErrorCode::corrupt);
-  } else if (may_be_lost(layout_, probe, words)) {
-    const bool is_in_first =
-        is_bucket_damaged(layout_, probe.buckets.lines[0], words.first<kWordsPerLine>());
-    record_failure({&lookup, batch.kind, {}, probe.buckets.lines[is_in_first ? 0 : 1]},
-                   ErrorCode::corrupt);
+  } else if (const auto bucket = find_lost_bucket(layout_, batch.kind, lines, words)) {
+    record_failure({&lookup, batch.kind, {}, bucket}, ErrorCode::corrupt);
   } else {
     lookup.result = make_error(ErrorCode::not_found);
   }
@@ -229,43 +227,46 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
 [[gnu::cold]] void IndexReader::search_other_slots(const Batch& batch, const Candidate& candidate,
                                                    Bytes object) {
   if (defer_if_over_budget(batch, candidate.lookup_index)) return;
-  std::array<std::uint64_t, kPairSlotCount> words;
-  port_.load_word_lines(BucketPair::select(layout_.index, hashes_[candidate.lookup_index]).lines,
-                        words);
+  const std::size_t index = candidate.lookup_index;
+  KeyBuckets buckets(layout_, Probe(layout_, batch.kind, batch.lookups[index].key, hashes_[index]));
   are_counts_current_ = false;
-  search_buckets(batch, words, candidate, object);
+  search_buckets(batch, buckets.get_lines(), buckets.load_words(port_), candidate, object);
 }
 
 [[gnu::always_inline]] inline void IndexReader::report_miss(const Batch& batch,
                                                             std::size_t lookup_index,
-                                                            PairWords words) {
+                                                            std::span<const std::uint16_t> pairs) {
   Lookup& lookup = batch.lookups[lookup_index];
-  const PoolOffset* const lines = &lines_[2 * lookup_index];
-  if (is_valid_key(batch.kind, lookup.key) &&
-      is_settled_bucket(layout_, lines[0], words.first<kWordsPerLine>()) &&
-      is_settled_bucket(layout_, lines[1], words.last<kWordsPerLine>())) [[likely]] {
+  bool is_settled = is_valid_key(batch.kind, lookup.key);
+  for (const std::size_t pair : pairs) {
+    const PairWords words(&words_[pair * kPairSlotCount], kPairSlotCount);
+    is_settled = is_settled &&
+                 is_settled_bucket(layout_, lines_[2 * pair], words.first<kWordsPerLine>()) &&
+                 is_settled_bucket(layout_, lines_[2 * pair + 1], words.last<kWordsPerLine>());
+  }
+  if (is_settled) [[likely]] {
     // Assigning an error costs as much as the rest of a miss.
     if (!has_error(lookup.result, ErrorCode::not_found))
       lookup.result = make_error(ErrorCode::not_found);
     return;
   }
   if (defer_if_over_budget(batch, lookup_index)) return;
-  search_buckets(batch, words, {Slot(), lookup_index}, {});
+  std::array<PoolOffset, 2 * kMaxLevelCount> lines;
+  std::array<std::uint64_t, kMaxKeySlotCount> words;
+  for (std::size_t level = 0; level < pairs.size(); ++level) {
+    std::copy_n(&lines_[std::size_t{2} * pairs[level]], 2, &lines[2 * level]);
+    std::copy_n(&words_[pairs[level] * kPairSlotCount], kPairSlotCount,
+                &words[level * kPairSlotCount]);
+  }
+  search_buckets(batch, {lines.data(), 2 * pairs.size()},
+                 {words.data(), kPairSlotCount * pairs.size()}, {Slot(), lookup_index}, {});
 }
 
-[[gnu::always_inline]] inline std::size_t IndexReader::find_candidates(const Batch& batch,
-                                                                       std::size_t count) {
-  const BucketArray buckets = layout_.index;
-  std::uint64_t* const hashes = hashes_.data();
-  const std::span lines(lines_.data(), 2 * count);
-  const std::span words(words_.data(), kPairSlotCount * count);
-  KeyHasher hasher(layout_, batch.kind);
-  for (std::size_t index = 0; index < count; ++index) {
-    hashes[index] = hasher.hash_key(batch.lookups[index].key);
-    const BucketPair pair = BucketPair::select(buckets, hashes[index]);
-    lines[2 * index] = pair.lines[0];
-    lines[2 * index + 1] = pair.lines[1];
-  }
+[[gnu::always_inline]] inline void IndexReader::load_buckets(const Batch& batch,
+                                                             std::size_t first_line,
+                                                             std::size_t line_count) {
+  const std::span lines(&lines_[first_line], line_count);
+  const std::span words(&words_[first_line * kWordsPerLine], line_count * kWordsPerLine);
   are_counts_current_ = batch.needs_counts && !port_.is_direct();
   if (are_counts_current_) {
     const std::array counts = port_.load_line_after_lines(
@@ -274,20 +275,104 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   } else {
     port_.load_word_lines(lines, words);
   }
+}
+
+[[gnu::always_inline]] inline bool IndexReader::add_candidate(const Batch& batch,
+                                                              std::size_t lookup_index,
+                                                              PairWords words,
+                                                              Candidate*& candidate) {
+  const std::uint32_t matches =
+      match_tag(words, Probe::make_tag(layout_, batch.kind, hashes_[lookup_index]));
+  if (matches == 0) return false;
+  const Slot slot(words[std::countr_zero(matches)]);
+  *candidate = {slot, lookup_index, stamps_.make_stamp(slot, batch.epoch)};
+  // Objects that pass through the processor's cache keep evicting the table.
+  __builtin_prefetch(candidate++->stamp.entry);
+  return true;
+}
+
+// A key stays in its slot, so the levels may be loaded in any order, as the buckets of a pair are.
+// A direct port loads one level at a time, first the one with the most recent candidates, and only
+// for the lookups that have none yet. Any other port loads all levels in one round trip.
+[[gnu::noinline]] std::size_t IndexReader::find_candidates_in_levels(const Batch& batch,
+                                                                     std::size_t count) {
+  const IndexLevels& levels = *layout_.levels;
+  const std::size_t level_count = levels.get_level_count();
+  const std::size_t step_level_count = port_.is_direct() ? 1 : level_count;
+  std::size_t first_level = level_count - 1;
+  for (std::size_t level = first_level; level-- != 0;) {
+    if (level_scores_[level] > level_scores_[first_level]) first_level = level;
+  }
+  // The others follow from the largest down.
+  const auto get_level = [&](std::size_t rank) {
+    const std::size_t level = level_count - rank;
+    return rank == 0 ? first_level : level - (level <= first_level ? 1 : 0);
+  };
+  std::span searches(searches_.data(), count);
+  KeyHasher hasher(layout_, batch.kind);
+  for (std::size_t index = 0; index < count; ++index) {
+    hashes_[index] = hasher.hash_key(batch.lookups[index].key);
+    searches[index].lookup_index = static_cast<std::uint16_t>(index);
+  }
+
+  Candidate* candidate = candidates_.data();
+  std::size_t pair_count = 0;
+  for (std::size_t rank = 0; rank < level_count && !searches.empty(); ++rank) {
+    if (rank % step_level_count == 0) {
+      const std::size_t first_pair = pair_count;
+      for (std::size_t step = 0; step < step_level_count; ++step) {
+        const std::size_t level = get_level(rank + step);
+        for (Search& search : searches) {
+          const BucketPair pair = select_level_pair(levels, level, hashes_[search.lookup_index]);
+          std::ranges::copy(pair.lines, &lines_[2 * pair_count]);
+          search.pairs[level] = static_cast<std::uint16_t>(pair_count++);
+        }
+      }
+      load_buckets(batch, 2 * first_pair, 2 * (pair_count - first_pair));
+    }
+    const std::size_t level = get_level(rank);
+    std::size_t remaining_count = 0;
+    for (const Search& search : searches) {
+      const PairWords words(&words_[search.pairs[level] * kPairSlotCount], kPairSlotCount);
+      if (!add_candidate(batch, search.lookup_index, words, candidate))
+        searches[remaining_count++] = search;
+    }
+    level_scores_[level] += searches.size() - remaining_count;
+    searches = searches.first(remaining_count);
+    if (RACKPOOL_MUTANT(look_up_in_one_level)) {
+      for (Search& search : searches) search.pairs.fill(search.pairs[level]);
+      break;
+    }
+  }
+  if (constexpr std::uint32_t kMaxScore = 1024; level_scores_[first_level] > kMaxScore) {
+    for (std::uint32_t& score : level_scores_) score /= 2;
+  }
+  for (const Search& search : searches)
+    report_miss(batch, search.lookup_index, {search.pairs.data(), level_count});
+  return static_cast<std::size_t>(candidate - candidates_.data());
+}
+
+[[gnu::always_inline]] inline std::size_t IndexReader::find_candidates(const Batch& batch,
+                                                                       std::size_t count) {
+  if (layout_.levels->has_further_levels()) return find_candidates_in_levels(batch, count);
+  const BucketArray buckets = layout_.index;
+  std::uint64_t* const hashes = hashes_.data();
+  PoolOffset* const lines = lines_.data();
+  const std::uint64_t* const words = words_.data();
+  KeyHasher hasher(layout_, batch.kind);
+  for (std::size_t index = 0; index < count; ++index) {
+    hashes[index] = hasher.hash_key(batch.lookups[index].key);
+    const BucketPair pair = BucketPair::select(buckets, hashes[index]);
+    lines[2 * index] = pair.lines[0];
+    lines[2 * index + 1] = pair.lines[1];
+  }
+  load_buckets(batch, 0, 2 * count);
 
   Candidate* candidate = candidates_.data();
   for (std::size_t index = 0; index < count; ++index) {
     const PairWords pair(&words[index * kPairSlotCount], kPairSlotCount);
-    const std::uint32_t matches =
-        match_tag(pair, Probe::make_tag(layout_, batch.kind, hashes[index]));
-    if (matches == 0) {
-      report_miss(batch, index, pair);
-      continue;
-    }
-    const Slot slot(pair[std::countr_zero(matches)]);
-    *candidate = {slot, index, stamps_.make_stamp(slot, batch.epoch)};
-    // Objects that pass through the processor's cache keep evicting the table.
-    __builtin_prefetch(candidate++->stamp.entry);
+    if (!add_candidate(batch, index, pair, candidate))
+      report_miss(batch, index, {{static_cast<std::uint16_t>(index)}});
   }
   return static_cast<std::size_t>(candidate - candidates_.data());
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/index/damage_reporter.h"
+#include "core/index/key_buckets.h"
 #include "core/index/object_reader.h"
 #include "core/index/scratch.h"
 #include "core/index/section_budget.h"
@@ -104,6 +105,13 @@ class IndexReader {
     StampTable::Stamp stamp;
   };
 
+  // A lookup that has no candidate in the levels that were searched so far.
+  struct Search {
+    std::uint16_t lookup_index;
+    // By level, as for `report_miss`.
+    std::array<std::uint16_t, kMaxLevelCount> pairs;
+  };
+
   // The arguments of one call.
   struct Batch {
     ObjectKind kind;
@@ -132,6 +140,13 @@ class IndexReader {
   // Fills `candidates_` with each lookup's first one, and returns their count. Completes each
   // lookup that has none.
   std::size_t find_candidates(const Batch& batch, std::size_t count);
+  // The same for an index with further levels.
+  std::size_t find_candidates_in_levels(const Batch& batch, std::size_t count);
+  // Loads `line_count` of `lines_` from `first_line` on into the same lines of `words_`.
+  void load_buckets(const Batch& batch, std::size_t first_line, std::size_t line_count);
+  // Adds the first slot of `words` with the lookup's tag at `candidate`. Fails if there is none.
+  bool add_candidate(const Batch& batch, std::size_t lookup_index, PairWords words,
+                     Candidate*& candidate);
   // Fills `loads_` for the candidates that are in bounds, removes the others, and returns the
   // count.
   std::size_t plan_loads(const Batch& batch, std::size_t candidate_count);
@@ -144,12 +159,14 @@ class IndexReader {
   void defer_lookup(Lookup& lookup);
   // Call it before a lookup's own round trips. Returns whether it has deferred that lookup.
   bool defer_if_over_budget(const Batch& batch, std::size_t lookup_index);
-  // Completes a lookup whose buckets, `words`, have no candidate.
-  void report_miss(const Batch& batch, std::size_t lookup_index, PairWords words);
+  // Completes a lookup without a candidate. `pairs` has the index in `words_` of its pair of
+  // buckets in each level.
+  void report_miss(const Batch& batch, std::size_t lookup_index,
+                   std::span<const std::uint16_t> pairs);
   // Completes a lookup whose first `candidate`, of which `object` was loaded, is not its key.
   void search_other_slots(const Batch& batch, const Candidate& candidate, Bytes object);
-  // The general lookup in the buckets `words`, for the last two.
-  void search_buckets(const Batch& batch, PairWords words, const Candidate& loaded,
+  // The general lookup in the buckets `lines`, which hold `words`, for the last two.
+  void search_buckets(const Batch& batch, KeyLines lines, KeyWords words, const Candidate& loaded,
                       Bytes loaded_object);
   // Copies from `object` if that holds the whole value, and otherwise queues `request`.
   void read_range(const Batch& batch, std::size_t lookup_index, const RangeReader::Request& request,
@@ -164,6 +181,9 @@ class IndexReader {
   RangeReader ranges_;
   SectionBudget budget_;
 
+  // By level: a moving average of the candidates that it has had.
+  std::array<std::uint32_t, kMaxLevelCount> level_scores_{};
+
   // Scratch for one batch. The vectors only grow.
   std::size_t reserved_count_ = 0;
   std::size_t marker_count_ = 0;
@@ -176,6 +196,7 @@ class IndexReader {
   std::vector<std::uint64_t> hashes_;
   std::vector<PoolOffset> lines_;
   LineAlignedVector<std::uint64_t> words_;
+  std::vector<Search> searches_;
   std::vector<Candidate> candidates_;
   std::vector<CachedLoad> loads_;
   LineAlignedVector<std::byte> objects_;

@@ -13,20 +13,25 @@ constexpr std::uint64_t kRunBucketCount = kSampleRowBucketCount / kStratumCount;
 
 }  // namespace
 
-std::vector<PoolRange> get_sample_ranges(const Layout& layout, std::uint64_t first_row,
-                                         std::uint64_t row_count) {
+std::vector<PoolRange> get_sample_ranges(const Layout& layout, std::size_t level,
+                                         std::uint64_t first_row, std::uint64_t row_count) {
   std::vector<PoolRange> ranges;
+  const IndexLevels& levels = *layout.levels;
   const auto append_buckets = [&](std::uint64_t first_bucket, std::uint64_t bucket_count) {
-    if (bucket_count == 0) return;
-    const PoolOffset offset = layout.index.get_bucket_offset(first_bucket);
-    if (ranges.empty() || ranges.back().offset + ranges.back().size != offset)
-      ranges.push_back({offset, 0});
-    ranges.back().size += bucket_count * kLineBytes;
+    for (std::uint64_t done = 0; done < bucket_count;) {
+      const BucketArray extent = levels.get_extent(
+          levels.get_first_bucket(level) + first_bucket + done, bucket_count - done);
+      if (ranges.empty() || ranges.back().offset + ranges.back().size != extent.offset)
+        ranges.push_back({extent.offset, 0});
+      ranges.back().size += extent.bucket_count * kLineBytes;
+      done += extent.bucket_count;
+    }
   };
   const std::uint64_t first_position = first_row * kRunBucketCount;
   for (std::uint64_t stratum = 0; stratum < kStratumCount; ++stratum) {
-    const std::uint64_t begin = stratum * layout.index.bucket_count / kStratumCount;
-    const std::uint64_t size = (stratum + 1) * layout.index.bucket_count / kStratumCount - begin;
+    const std::uint64_t begin = stratum * levels.get_bucket_count(level) / kStratumCount;
+    const std::uint64_t size =
+        (stratum + 1) * levels.get_bucket_count(level) / kStratumCount - begin;
     if (first_position >= size) continue;
     const std::uint64_t start =
         reduce_to_range(mix_bits(layout.parameters.hash_seed + stratum), size);
@@ -40,9 +45,9 @@ std::vector<PoolRange> get_sample_ranges(const Layout& layout, std::uint64_t fir
   return ranges;
 }
 
-void load_sample_rows(Port& port, const Layout& layout, std::uint64_t first_row,
+void load_sample_rows(Port& port, const Layout& layout, std::size_t level, std::uint64_t first_row,
                       std::uint64_t row_count, std::vector<std::uint64_t>& words) {
-  const std::vector<PoolRange> ranges = get_sample_ranges(layout, first_row, row_count);
+  const std::vector<PoolRange> ranges = get_sample_ranges(layout, level, first_row, row_count);
   std::uint64_t total_bytes = 0;
   for (const PoolRange& range : ranges) total_bytes += range.size;
   words.resize(total_bytes / kWordBytes);

@@ -51,4 +51,15 @@ bool scan_buckets(Port& port, const BucketArray& buckets, Filter is_relevant, Vi
   return true;
 }
 
+// The same for all known levels of the index.
+template <typename Filter, typename Visitor>
+bool scan_index(Port& port, const Layout& layout, Filter is_relevant, Visitor visit) {
+  for (std::uint64_t bucket = 0; bucket < layout.levels->get_total_bucket_count();) {
+    const BucketArray extent = layout.levels->get_extent(bucket);
+    if (!scan_buckets(port, extent, is_relevant, visit)) return false;
+    bucket += extent.bucket_count;
+  }
+  return true;
+}
+
 }  // namespace rackpool

@@ -12,32 +12,33 @@ using Outcome = Commit::Outcome;
 constexpr std::size_t kMaxPlanningConflictCount = 4;
 constexpr std::size_t kMaxInsertConflictCount = kPairSlotCount;
 
-// Bit masks over the positions of one bucket of a pair.
+// The positions of one bucket of a key.
 struct BucketOccupancy {
-  BucketOccupancy(const Layout& layout, const BucketPair& buckets, PairWords words,
-                  std::size_t bucket, std::span<const WordOperation> reserved_slots) {
+  BucketOccupancy(const Layout& layout, KeyLines lines, KeyWords words, std::size_t bucket,
+                  std::span<const WordOperation> reserved_slots) {
     for (std::size_t index = 0; index < kWordsPerLine; ++index) {
-      const std::size_t position = bucket * kWordsPerLine + index;
-      const Slot slot(words[position]);
+      const Slot slot(words[bucket * kWordsPerLine + index]);
       empty |=
-          std::uint32_t{slot.get_word() == layout.get_empty_word(buckets.get_slot_offset(position))}
-          << position;
+          PositionMask{slot.get_word() == layout.get_empty_word(lines[bucket] + index * kWordBytes)}
+          << index;
       if (slot.get_kind() == ObjectKind::page && slot.is_committed() && slot.is_in_bounds(layout))
-        pages |= 1U << position;
+        pages |= 1U << index;
     }
     for (const WordOperation& reserved : reserved_slots) {
-      const std::uint64_t index = (reserved.offset - buckets.lines[bucket]) / kWordBytes;
+      const std::uint64_t index = (reserved.offset - lines[bucket]) / kWordBytes;
       if (index >= kWordsPerLine) continue;
-      empty &= ~(1U << (bucket * kWordsPerLine + index));
-      pages &= ~(1U << (bucket * kWordsPerLine + index));
+      empty &= ~(1U << index);
+      pages &= ~(1U << index);
     }
+    empty <<= bucket * kWordsPerLine;
+    pages <<= bucket * kWordsPerLine;
   }
 
   // Pages can always be loaded again, so a value may take their slots too.
   [[nodiscard]] int count_usable() const { return std::popcount(empty | pages); }
 
-  std::uint32_t empty = 0;
-  std::uint32_t pages = 0;
+  PositionMask empty = 0;
+  PositionMask pages = 0;
 };
 
 std::size_t get_prefix_bytes(const Key& key) {
@@ -56,8 +57,8 @@ void IndexWriter::grow_scratch(std::size_t commit_count) {
   last_steps_.reserve(2 * count);
   first_commits_.reserve(count);
   operations_.reserve(2 * count);
-  lines_.resize(2 * count);
-  words_.resize(kPairSlotCount * count);
+  lines_.resize(2 * kMaxLevelCount * count);
+  words_.resize(kMaxKeySlotCount * count);
   loads_.resize(count);
   prefixes_.reserve(kMaxPrefixBytes * count);
   transaction_.reserve_scratch(count);
@@ -69,6 +70,7 @@ void IndexWriter::record_damage(Slot slot) {
 }
 
 [[gnu::always_inline]] inline void IndexWriter::load_keys(std::span<Commit* const> commits) {
+  levels_ = layout_.levels->get_state();
   attempts_.resize(commits.size());
   std::size_t total_bytes = 0;
   for (std::size_t index = 0; index < commits.size(); ++index) {
@@ -82,10 +84,10 @@ void IndexWriter::record_damage(Slot slot) {
   std::size_t load_count = 0;
   for (Attempt& attempt : attempts_) {
     const Probe& probe = attempt.commit->probe;
-    attempt.matches = match_tag(attempt.get_words(), probe.tag);
+    attempt.matches = match_key_tag(get_words(attempt), probe.tag);
     attempt.first_prefix = {};
     if (attempt.matches == 0) continue;
-    const Slot slot(attempt.pair_words[std::countr_zero(attempt.matches)]);
+    const Slot slot(attempt.words[std::countr_zero(attempt.matches)]);
     if (!slot.is_in_bounds(layout_)) continue;
     RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
     const MutableBytes prefix(
@@ -102,12 +104,15 @@ void IndexWriter::record_damage(Slot slot) {
 }
 
 void IndexWriter::reload_buckets() {
-  const std::size_t count = attempts_.size();
-  for (std::size_t index = 0; index < count; ++index) {
-    std::ranges::copy(attempts_[index].commit->probe.buckets.lines, &lines_[2 * index]);
-    attempts_[index].pair_words = &words_[kPairSlotCount * index];
+  const std::size_t level_count = levels_.level_count;
+  std::size_t line_count = 0;
+  for (Attempt& attempt : attempts_) {
+    list_key_lines(layout_, attempt.commit->probe, level_count, &lines_[line_count]);
+    attempt.lines = &lines_[line_count];
+    attempt.words = &words_[line_count * kWordsPerLine];
+    line_count += 2 * level_count;
   }
-  port_.load_word_lines({lines_.data(), 2 * count}, {words_.data(), kPairSlotCount * count});
+  port_.load_word_lines({lines_.data(), line_count}, {words_.data(), line_count * kWordsPerLine});
 }
 
 std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& probe, Slot slot) {
@@ -130,8 +135,7 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
     attempt.position = std::countr_zero(attempt.matches);
     const ObjectHeader& header = ObjectHeader::get_view(attempt.first_prefix.data());
     if (is_object_of_key(probe.key, header, header.compute_identity(probe.hash),
-                         Slot(attempt.pair_words[attempt.position]), attempt.first_prefix))
-        [[likely]] {
+                         Slot(attempt.words[attempt.position]), attempt.first_prefix)) [[likely]] {
       attempt.version.emplace(header.get_version(layout_));
       attempt.expiry = header.get_expiry(attempt.first_prefix.data());
       attempt.replaces_atomic_version = header.is_atomic != 0;
@@ -142,14 +146,13 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
   attempt.expiry = ExpiryTime::never;
   attempt.replaces_atomic_version = false;
   attempt.destroyed_positions = 0;
-  for (std::uint32_t matches = attempt.matches; matches != 0; matches &= matches - 1) {
+  for (PositionMask matches = attempt.matches; matches != 0; matches &= matches - 1) {
     const auto position = static_cast<std::size_t>(std::countr_zero(matches));
-    const std::optional<Occupant> occupant =
-        examine_slot(probe, Slot(attempt.pair_words[position]));
+    const std::optional<Occupant> occupant = examine_slot(probe, Slot(attempt.words[position]));
     if (!occupant) continue;
     // It may be the only trace of another key's value.
     if (!occupant->version && probe.get_kind() == ObjectKind::value) {
-      attempt.destroyed_positions |= 1U << position;
+      attempt.destroyed_positions |= PositionMask{1} << position;
       attempt.replaces_atomic_version = true;
       continue;
     }
@@ -170,7 +173,8 @@ bool IndexWriter::has_expired_occupant(const Attempt& attempt) {
 
 bool IndexWriter::is_key_lost(const Attempt& attempt) const {
   return attempt.destroyed_positions != 0 ||
-         may_be_lost(layout_, attempt.commit->probe, attempt.get_words());
+         find_lost_bucket(layout_, attempt.commit->probe.get_kind(), get_lines(attempt),
+                          get_words(attempt));
 }
 
 [[gnu::always_inline]] inline Outcome IndexWriter::plan_change(Attempt& attempt, bool may_abort,
@@ -178,16 +182,16 @@ bool IndexWriter::is_key_lost(const Attempt& attempt) const {
   Commit& commit = *attempt.commit;
   if (RACKPOOL_MUTANT(skip_version_comparison)) commit.expected.reset();
   const Probe& probe = commit.probe;
-  const PairWords words = attempt.get_words();
+  const KeyWords words = get_words(attempt);
   find_occupant(attempt);
   if (attempt.is_insert() || !attempt.version) {
     // The key may be behind a marker.
-    for (std::uint32_t matches = match_tag(words, probe.tag | Slot::kTentativeTag); matches != 0;
+    for (PositionMask matches = match_key_tag(words, probe.tag | Slot::kTentativeTag); matches != 0;
          matches &= matches - 1) {
       const auto position = static_cast<std::size_t>(std::countr_zero(matches));
       if (!Slot(words[position]).is_marker()) continue;
       TransactionTable(port_, layout_)
-          .settle_slot(probe.buckets.get_slot_offset(position), Slot(words[position]), may_abort);
+          .settle_slot(attempt.get_slot_offset(position), Slot(words[position]), may_abort);
       return Outcome::retry;
     }
   }
@@ -231,13 +235,13 @@ bool IndexWriter::is_key_lost(const Attempt& attempt) const {
       operations_.push_back(
           TransactionTable(port_, layout_).make_stripe_increment(commit.probe.hash));
     }
-    const PoolOffset offset = commit.probe.buckets.get_slot_offset(attempt.position);
+    const PoolOffset offset = attempt.get_slot_offset(attempt.position);
     Slot word = commit.object.is_empty() ? Slot(layout_.get_empty_word(offset)) : commit.object;
     if (attempt.is_insert() && !is_atomic) word = word.to_tentative();
-    if (is_atomic && commit.object.is_empty()) word = Slot(attempt.pair_words[attempt.position]);
+    if (is_atomic && commit.object.is_empty()) word = Slot(attempt.words[attempt.position]);
     if (Attempt& kept = attempts_[changes_.size()]; &kept != &attempt) kept = attempt;
     changes_.push_back({WordOperation::Kind::compare_exchange, offset, word.get_word(),
-                        attempt.pair_words[attempt.position]});
+                        attempt.words[attempt.position]});
   }
   attempts_.resize(changes_.size());
 }
@@ -254,7 +258,7 @@ void IndexWriter::check_conditions(std::span<Commit* const> commits) {
       continue;
     // A key that seems absent may be behind a marker, or lost.
     if (attempt.is_insert() &&
-        (match_tag(attempt.get_words(), commit.probe.tag | Slot::kTentativeTag) != 0 ||
+        (match_key_tag(get_words(attempt), commit.probe.tag | Slot::kTentativeTag) != 0 ||
          is_key_lost(attempt)))
       continue;
     commit.outcome = Outcome::conflict;
@@ -370,17 +374,18 @@ Outcome IndexWriter::get_lost_race_outcome(const Attempt& attempt, Slot winner) 
 
 void IndexWriter::mask_malformed_slots(const Attempt& attempt) {
   const std::uint32_t tag = attempt.commit->probe.tag | Slot::kTentativeTag;
-  for (auto matches = match_tag(attempt.get_words(), tag); matches != 0; matches &= matches - 1) {
+  for (auto matches = match_key_tag(get_words(attempt), tag); matches != 0;
+       matches &= matches - 1) {
     const int position = std::countr_zero(matches);
-    const Slot slot(attempt.pair_words[position]);
+    const Slot slot(attempt.words[position]);
     if (!slot.is_marker() && !slot.is_in_bounds(layout_))
-      attempt.pair_words[position] = kLostSlot.get_word();
+      attempt.words[position] = kLostSlot.get_word();
   }
 }
 
 Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
   const Probe& probe = attempt.commit->probe;
-  const PairWords words = attempt.get_words();
+  const KeyWords words = get_words(attempt);
   // The damaged block may be this key's, and another node may still cache it intact. No reader may
   // find it once the key has a new slot.
   for (auto positions = attempt.destroyed_positions; positions != 0; positions &= positions - 1) {
@@ -396,12 +401,11 @@ Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
   const auto is_conflicting_insert = [&](std::uint64_t word) {
     return Slot(word).get_tag() == probe.tag;
   };
-  if (yield_to_tentative_insert(port_, layout_.index, probe.buckets, words, is_conflicting_insert))
+  if (yield_to_tentative_insert(port_, layout_.index, get_lines(attempt), words,
+                                is_conflicting_insert))
     return Outcome::retry;
   // Two inserts of a batch that choose one slot cost a retry, but a transaction would never commit.
   const auto reserved_slots = std::span(changes_).first(is_atomic ? changes_.size() : 0);
-  const BucketOccupancy first(layout_, probe.buckets, words, 0, reserved_slots);
-  const BucketOccupancy second(layout_, probe.buckets, words, 1, reserved_slots);
   const bool is_value = probe.get_kind() == ObjectKind::value;
   const auto get_rank = [is_value](const BucketOccupancy& occupancy) {
     const int empty_count = std::popcount(occupancy.empty);
@@ -410,9 +414,15 @@ Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
   };
   const std::optional<std::size_t> planned =
       insert_plan_ ? insert_plan_->find_bucket(probe.hash) : std::nullopt;
-  const bool follows_plan = planned && (*planned == 1 ? second : first).count_usable() != 0;
-  const bool takes_second = follows_plan ? *planned == 1 : get_rank(second) > get_rank(first);
-  const BucketOccupancy& bucket = takes_second ? second : first;
+  std::size_t bucket_count = 2 * levels_.get_insertable_count();
+  if (RACKPOOL_MUTANT(insert_into_pending_level)) bucket_count = 2 * levels_.level_count;
+  BucketOccupancy bucket(layout_, get_lines(attempt), words, 0, reserved_slots);
+  for (std::size_t index = 1; index < bucket_count; ++index) {
+    if (planned == index - 1 && bucket.count_usable() != 0) break;
+    const BucketOccupancy other(layout_, get_lines(attempt), words, index, reserved_slots);
+    if (get_rank(other) > get_rank(bucket) || (planned == index && other.count_usable() != 0))
+      bucket = other;
+  }
 
   const bool is_admitted = attempt.commit->may_insert;
   if (!is_admitted || bucket.count_usable() == 0) {
@@ -467,25 +477,27 @@ bool IndexWriter::has_conflicting_insert(const Attempt& attempt) {
     return TransactionTable(port_, layout_).settle_slot(offset, Slot(word)).get_word();
   };
   mask_malformed_slots(attempt);
-  return has_committed_insert(probe.buckets, attempt.get_words(), attempt.position,
-                              is_conflicting_insert, is_same_key, clear_insert);
+  KeyWords words = get_words(attempt);
+  if (RACKPOOL_MUTANT(reread_first_level_only)) words = words.first(kPairSlotCount);
+  return has_committed_insert(get_lines(attempt), words, attempt.position, is_conflicting_insert,
+                              is_same_key, clear_insert);
 }
 
 // Inserts of pages would refill the slots that a transaction emptied in earlier attempts.
-Outcome IndexWriter::displace_page(Attempt& attempt, std::uint32_t page_positions, bool is_atomic) {
+Outcome IndexWriter::displace_page(Attempt& attempt, PositionMask page_positions, bool is_atomic) {
   for (auto skipped = runtime_.get_random() % std::popcount(page_positions); skipped > 0;
        --skipped) {
     page_positions &= page_positions - 1;
   }
   const auto position = static_cast<std::size_t>(std::countr_zero(page_positions));
-  const std::uint64_t page = attempt.pair_words[position];
+  const std::uint64_t page = attempt.words[position];
   const PoolOffset slot = attempt.get_slot_offset(position);
   RACKPOOL_EVENT(page_displaced);
   const std::uint64_t empty_word = layout_.get_empty_word(slot);
   if (is_atomic) {
     evictions_.push_back({WordOperation::Kind::compare_exchange, slot, empty_word, page});
     attempt.position = position;
-    attempt.pair_words[position] = empty_word;
+    attempt.words[position] = empty_word;
     return Outcome::planned;
   }
   if (port_.compare_exchange(slot, page, empty_word) == page) attempt.commit->unlinked = Slot(page);

@@ -114,9 +114,11 @@ class IndexWriter {
   // What an attempt has loaded for one commit.
   struct Attempt {
     Commit* commit;
-    std::uint64_t* pair_words;
+    // Its buckets in all levels, and their slots.
+    const PoolOffset* lines;
+    std::uint64_t* words;
     // The positions of the slots with the key's tag, and the first one's header and key, if loaded.
-    std::uint32_t matches;
+    PositionMask matches;
     Bytes first_prefix;
     // Set with its change: the position of the slot, and the version that it replaces, if readable.
     std::size_t position;
@@ -124,12 +126,11 @@ class IndexWriter {
     ExpiryTime expiry;
     bool replaces_atomic_version;
     // For an insert: those of `matches` that belong to a value whose key is unreadable.
-    std::uint32_t destroyed_positions;
+    PositionMask destroyed_positions;
 
     [[nodiscard]] PoolOffset get_slot_offset(std::size_t slot_position) const {
-      return commit->probe.buckets.get_slot_offset(slot_position);
+      return lines[slot_position / kWordsPerLine] + slot_position % kWordsPerLine * kWordBytes;
     }
-    [[nodiscard]] PairWords get_words() const { return PairWords(pair_words, kPairSlotCount); }
     [[nodiscard]] bool is_insert() const { return version == kAbsent; }
   };
 
@@ -156,6 +157,12 @@ class IndexWriter {
     bool is_tentative;
   };
 
+  [[nodiscard]] KeyLines get_lines(const Attempt& attempt) const {
+    return {attempt.lines, 2 * levels_.level_count};
+  }
+  [[nodiscard]] KeyWords get_words(const Attempt& attempt) const {
+    return {attempt.words, kPairSlotCount * levels_.level_count};
+  }
   void grow_scratch(std::size_t commit_count);
   void record_damage(Slot slot);
   // Fills `attempts_`, in two round trips.
@@ -176,7 +183,7 @@ class IndexWriter {
   // words, so that they are not cleared.
   void mask_malformed_slots(const Attempt& attempt);
   // Empties one of the slots in `page_positions`, or leaves that to the transaction if `is_atomic`.
-  Commit::Outcome displace_page(Attempt& attempt, std::uint32_t page_positions, bool is_atomic);
+  Commit::Outcome displace_page(Attempt& attempt, PositionMask page_positions, bool is_atomic);
 
   // Loads and plans `commits`, and counts the atomic versions that they replace.
   void plan_batch(std::span<Commit* const> commits, bool may_abort);
@@ -211,6 +218,8 @@ class IndexWriter {
 
   // Scratch for one call.
   std::size_t reserved_count_ = 0;
+  // As known in the read section of the attempt.
+  LevelState levels_;
   std::size_t insert_conflict_count_ = 0;
   boost::container::static_vector<Slot, kPairSlotCount> damaged_slots_;
   std::vector<std::uint64_t> overwritten_hashes_;

@@ -1,4 +1,4 @@
-// The words of the index, and the two buckets that a key may be in.
+// The words of the index, and the two buckets that a key has in a level.
 #pragma once
 
 #include <emmintrin.h>
@@ -99,20 +99,30 @@ inline constexpr std::size_t kPairSlotCount = 2 * kWordsPerLine;
 using BucketWords = std::span<const std::uint64_t, kWordsPerLine>;
 using PairWords = std::span<const std::uint64_t, kPairSlotCount>;
 
+// Returns the slot at `position` of the buckets `lines`.
+[[nodiscard]] inline PoolOffset get_slot_offset(std::span<const PoolOffset> lines,
+                                                std::size_t position) {
+  return lines[position / kWordsPerLine] + position % kWordsPerLine * kWordBytes;
+}
+
 // Two distinct buckets. Their slots are numbered from 0 to kPairSlotCount - 1.
 struct BucketPair {
   std::array<PoolOffset, 2> lines;
 
   // Uses the high bits of `hash`, whose low bits are left for the fingerprint.
+  [[nodiscard]] static std::array<std::uint64_t, 2> select_positions(std::uint64_t bucket_count,
+                                                                     std::uint64_t hash) {
+    const std::uint64_t first = reduce_to_range(hash, bucket_count);
+    const std::uint64_t second = reduce_to_range(hash * 0x9e3779b97f4a7c15, bucket_count - 1);
+    return {first, second + (second >= first ? 1 : 0)};
+  }
   [[nodiscard]] static BucketPair select(const BucketArray& array, std::uint64_t hash) {
-    const std::uint64_t first = reduce_to_range(hash, array.bucket_count);
-    std::uint64_t second = reduce_to_range(hash * 0x9e3779b97f4a7c15, array.bucket_count - 1);
-    second += second >= first ? 1 : 0;
+    const auto [first, second] = select_positions(array.bucket_count, hash);
     return {{array.get_bucket_offset(first), array.get_bucket_offset(second)}};
   }
 
   [[nodiscard]] PoolOffset get_slot_offset(std::size_t position) const {
-    return lines[position / kWordsPerLine] + position % kWordsPerLine * kWordBytes;
+    return rackpool::get_slot_offset(lines, position);
   }
   [[nodiscard]] bool contains(PoolOffset slot) const {
     return slot - lines[0] < kLineBytes || slot - lines[1] < kLineBytes;
@@ -170,6 +180,7 @@ struct Probe {
 
   Key key;
   std::uint64_t hash;
+  // Of the first level only; see core/index/key_buckets.h.
   BucketPair buckets;
   // Slot::get_tag of a committed slot for this key.
   std::uint32_t tag;

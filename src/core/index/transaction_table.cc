@@ -218,9 +218,7 @@ void TransactionTable::recover_descriptors(std::uint64_t begin, std::uint64_t en
   // An entry that is unused, or left from an earlier transaction, names no slot with its marker.
   ArenaVector<WordOperation> slots;
   for (const EntryWords& entry : entries) {
-    const bool is_slot = entry.slot_offset >= layout_.index.offset &&
-                         entry.slot_offset < layout_.index.get_end_offset() &&
-                         to_integer(entry.slot_offset) % kWordBytes == 0;
+    const bool is_slot = layout_.levels->has_slot(entry.slot_offset);
     slots.push_back({.offset = is_slot ? entry.slot_offset : layout_.transactions});
   }
   port_.execute_by_shard(slots);

@@ -19,20 +19,11 @@ std::size_t get_max_buffer_bytes(const ScanOptions& options) {
   return kMaxPrefixBytes + (options.reads_values ? kChunkBytes + kMaxValueBytes : 0);
 }
 
-std::uint64_t get_first_bucket(const Layout& layout, std::uint64_t part_index,
-                               std::uint64_t part_count) {
-  return static_cast<std::uint64_t>(__uint128_t{layout.index.bucket_count} * part_index /
-                                    part_count);
-}
-
 }  // namespace
 
 ValueScanner::ValueScanner(Port& port, const Layout& layout, const ScanOptions& options)
-    : port_(port),
-      layout_(layout),
-      options_(options),
-      next_bucket_(get_first_bucket(layout, options.part_index, options.part_count)),
-      end_bucket_(get_first_bucket(layout, options.part_index + 1, options.part_count)) {
+    : port_(port), layout_(layout), options_(options) {
+  skip_to_bucket(0);
   // No step allocates inside its read section. Reserved memory costs nothing until it is used.
   constexpr std::size_t kMaxCount = kMaxStepObjectCount + kWordsPerLine;
   words_.reserve(kMaxStepBucketCount * kWordsPerLine);
@@ -40,6 +31,21 @@ ValueScanner::ValueScanner(Port& port, const Layout& layout, const ScanOptions& 
   loads_.reserve(kMaxCount);
   entries_.reserve(kMaxCount);
   objects_.reserve(kMaxStepBytes + kWordsPerLine * get_max_buffer_bytes(options));
+}
+
+void ValueScanner::skip_to_bucket(std::uint64_t bucket) {
+  const IndexLevels& levels = *layout_.levels;
+  bucket = std::max(bucket, next_bucket_);
+  for (std::size_t level = 0; level < levels.get_level_count(); ++level) {
+    const auto get_first_bucket = [&](std::uint64_t part_index) {
+      return levels.get_first_bucket(level) +
+             static_cast<std::uint64_t>(__uint128_t{levels.get_bucket_count(level)} * part_index /
+                                        options_.part_count);
+    };
+    end_bucket_ = get_first_bucket(options_.part_index + 1);
+    next_bucket_ = std::clamp(bucket, get_first_bucket(options_.part_index), end_bucket_);
+    if (!is_finished() || RACKPOOL_MUTANT(scan_first_level_only)) return;
+  }
 }
 
 Status ValueScanner::check_options(const ScanOptions& options) {
@@ -81,8 +87,10 @@ void ValueScanner::find_candidates() {
   const auto get_buffer_bytes = [this](Slot slot) {
     return std::min<std::size_t>(slot.get_block_bytes(), get_max_buffer_bytes(options_));
   };
-  const PoolOffset first_slot = layout_.index.get_bucket_offset(next_bucket_);
-  words_.resize(std::min(step_bucket_count_, end_bucket_ - next_bucket_) * kWordsPerLine);
+  const BucketArray extent = layout_.levels->get_extent(
+      next_bucket_, std::min(step_bucket_count_, end_bucket_ - next_bucket_));
+  const PoolOffset first_slot = extent.offset;
+  words_.resize(extent.bucket_count * kWordsPerLine);
   port_.load_words(first_slot, words_);
   candidates_.clear();
   std::size_t total_bytes = 0;
@@ -105,7 +113,8 @@ void ValueScanner::find_candidates() {
     }
     damaged_count_ += is_damaged ? 1 : 0;
   }
-  next_bucket_ += index / kWordsPerLine;
+  last_range_ = {first_slot, index * kWordBytes};
+  skip_to_bucket(next_bucket_ + index / kWordsPerLine);
   step_bucket_count_ = std::min(index / kWordsPerLine * 5 / 4 + 1, kMaxStepBucketCount);
 
   if (objects_.size() < total_bytes) objects_.resize(total_bytes);
@@ -148,7 +157,7 @@ bool ValueScanner::is_selected(Key key) const {
 void ValueScanner::add_entry(const Candidate& candidate) {
   const Bytes bytes = candidate.buffer.first(candidate.loaded_bytes);
   const std::optional<IdentifiedObject> object = identify_object(layout_, candidate.slot, bytes);
-  if (!object || !object->probe.buckets.contains(candidate.slot_offset)) {
+  if (!object || !is_slot_of_key(layout_, object->probe, candidate.slot_offset)) {
     ++damaged_count_;
     return;
   }

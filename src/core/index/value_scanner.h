@@ -9,7 +9,8 @@
 namespace rackpool {
 
 // It reads each slot once, and a key stays in its slot until it is erased, so a key that exists
-// throughout is returned exactly once. One thread uses it at a time.
+// throughout is returned exactly once. A part has its share of each level, so the parts of a scan
+// need not know the same levels. One thread uses it at a time.
 class ValueScanner {
  public:
   // `options` must be valid, and outlive the scanner.
@@ -20,13 +21,9 @@ class ValueScanner {
   [[nodiscard]] bool is_finished() const { return next_bucket_ == end_bucket_; }
   [[nodiscard]] std::uint64_t get_next_bucket() const { return next_bucket_; }
   // Continues at `bucket`, unless it has passed that.
-  void skip_to_bucket(std::uint64_t bucket) {
-    next_bucket_ = std::clamp(bucket, next_bucket_, end_bucket_);
-  }
-  // The first slot that the next call of `read_entries` reads.
-  [[nodiscard]] PoolOffset get_next_offset() const {
-    return layout_.index.get_bucket_offset(next_bucket_);
-  }
+  void skip_to_bucket(std::uint64_t bucket);
+  // The slots that the last call of `read_entries` has read.
+  [[nodiscard]] PoolRange get_last_range() const { return last_range_; }
   // Returns the next entries, which are valid until the next call. It takes three round trips, and
   // a bounded number more for markers. Call it inside a
   // read section, and check `is_attached` afterwards.
@@ -57,8 +54,10 @@ class ValueScanner {
   Port& port_;
   const Layout& layout_;
   const ScanOptions& options_;
-  std::uint64_t next_bucket_;
-  std::uint64_t end_bucket_;
+  std::uint64_t next_bucket_ = 0;
+  // Of this part in the level of `next_bucket_`.
+  std::uint64_t end_bucket_ = 0;
+  PoolRange last_range_;
   // Follows the index's occupancy, so that a step fills its budget and few buckets are loaded
   // twice.
   std::uint64_t step_bucket_count_ = 64;

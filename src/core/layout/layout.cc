@@ -6,6 +6,7 @@
 
 #include "core/base/errors.h"
 #include "core/layout/cleaning_reserve.h"
+#include "core/layout/level_directory.h"
 #include "core/layout/tenant_format.h"
 
 namespace rackpool {
@@ -16,22 +17,13 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
 constexpr std::uint64_t kMaxPoolBytes = std::uint64_t{1} << (kOffsetBits - 1);
 constexpr std::uint64_t kMaxSegmentCount = std::uint64_t{1} << 24;
-constexpr std::uint64_t kMaxIndexCapacity = std::uint64_t{1} << 35;
 constexpr std::uint64_t kMaxLockCapacity = std::uint64_t{1} << 24;
-
-// With two choices of buckets of 8 slots, the first refusal comes at about 5 keys per bucket, even
-// at a billion keys.
-constexpr std::uint64_t kKeysPerBucket = 4;
 
 // Tenants beyond the table's entries are counted approximately; see core/quota/tenant_table.h.
 constexpr std::uint64_t kKeysPerTenantBucket = 256;
 constexpr std::uint64_t kMaxTenantBucketCount = 1024;
 
 static_assert(sizeof(PoolParameters) <= sizeof(Geometry::parameters));
-
-std::uint64_t count_buckets(std::uint64_t capacity) {
-  return std::max<std::uint64_t>(2, round_up(capacity, kKeysPerBucket) / kKeysPerBucket);
-}
 
 std::uint64_t count_pin_planes(std::uint64_t node_count) {
   return round_up(node_count, kNodesPerPinPlane) / kNodesPerPinPlane;
@@ -147,6 +139,7 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.lock_grants = reserve_bytes(2 * count_buckets(parameters.lock_capacity) * kLineBytes);
   layout.signals = reserve_bytes(to_integer(Signal::count) * kWordBytes);
   layout.segment_words = reserve_bytes(segment_capacity * kSegmentWordCount * kWordBytes);
+  layout.level_directories[0] = reserve_bytes(LevelDirectory::compute_bytes(geometry));
   layout.segment_usage = reserve_bytes(segment_capacity * kUsageWordCount * kWordBytes);
   const std::uint64_t history_entries_per_segment =
       2 * std::max<std::uint64_t>(2, geometry.get_segment_bytes() / kMebibyte);
@@ -171,13 +164,15 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
       reserve_bytes(plane_capacity * round_up(segment_capacity * kWordBytes, kLineBytes));
   layout.index = reserve_buckets(parameters.index_capacity);
   layout.index.empty_word = parameters.empty_slot_word;
+  layout.level_directories[1] = reserve_bytes(LevelDirectory::compute_bytes(geometry));
   layout.data_begin = geometry.get_segment_offset(SegmentId{0});
   layout.data_end = geometry.get_end_offset();
   return layout;
 }
 
 std::uint64_t compute_control_bytes(const Layout& layout) {
-  return layout.index.get_end_offset() - layout.geometry.get_control_offset();
+  return layout.level_directories[1] + LevelDirectory::compute_bytes(layout.geometry) -
+         layout.geometry.get_control_offset();
 }
 
 }  // namespace
@@ -241,7 +236,13 @@ Result<Layout> Layout::parse(const Geometry& geometry) {
     return make_error(ErrorCode::corrupt,
                       "invalid pool header: control_bytes does not match the pool's settings");
   }
-  return layout;
+  return layout.clone();
+}
+
+Layout Layout::clone() const {
+  Layout copy = *this;
+  copy.levels = std::make_shared<IndexLevels>(geometry, index, parameters.index_capacity);
+  return copy;
 }
 
 std::vector<WordFill> Layout::list_initial_fills() const {
@@ -255,6 +256,8 @@ std::vector<WordFill> Layout::list_initial_fills() const {
        [buckets = index](PoolOffset slot) { return buckets.get_empty_word(slot); }},
       {tenants, tenant_bucket_count * kTenantBucketBytes, tenant_format::get_unused_word},
       make_fill(recount_word, recount_word + kWordBytes, RecountWord{}.encode()),
+      {level_directories[0], kWordBytes, [](PoolOffset) { return LevelDirectory::encode({}); }},
+      {level_directories[1], kWordBytes, [](PoolOffset) { return LevelDirectory::encode({}); }},
       make_fill(pin_hosts, transactions, kNoPinHostWord),
       make_fill(transactions, transactions + kLineBytes, kMinChangeCount),
       make_fill(transactions + 2 * kLineBytes, transactions + kTransactionBytes, kMinChangeCount),
@@ -266,7 +269,7 @@ PoolOptions Layout::get_options() const {
       .pool_bytes = data_end - data_begin,
       .node_count = static_cast<std::uint32_t>(parameters.node_count),
       .application_count = static_cast<std::uint32_t>(geometry.port_count - parameters.node_count),
-      .index_capacity = parameters.index_capacity,
+      .index_capacity = levels->get_capacity(),
       .lock_capacity = parameters.lock_capacity,
       .segment_bytes = geometry.get_segment_bytes(),
       .tenant_quota_percent = static_cast<std::uint32_t>(parameters.tenant_quota_percent),

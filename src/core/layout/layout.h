@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "core/fabric/geometry.h"
+#include "core/layout/index_levels.h"
 #include "rackpool/pool.h"
 #include "rackpool/result.h"
 
@@ -38,6 +40,7 @@ inline constexpr std::uint64_t kMinChangeCount = std::uint64_t{1} << 48;
 // Stored as Geometry::parameters.
 struct PoolParameters {
   std::uint64_t node_count;
+  // Of the first level; see IndexLevels::get_capacity.
   std::uint64_t index_capacity;
   std::uint64_t lock_capacity;
   std::uint64_t hash_seed;
@@ -96,28 +99,13 @@ struct FormatTuning {
 [[nodiscard]] Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
                                          std::uint64_t hash_seed, const FormatTuning& tuning = {});
 
-// A hash table of one-line buckets in the control region.
-struct BucketArray {
-  PoolOffset offset;
-  std::uint64_t bucket_count;
-  std::uint64_t empty_word = 0;
-
-  // Returns what `slot` holds while it is empty. Bits 17-36 depend on its position, unless
-  // `empty_word` is 0.
-  [[nodiscard]] std::uint64_t get_empty_word(PoolOffset slot) const {
-    return empty_word ^ (empty_word != 0 ? get_position_bits(slot) : 0);
-  }
-  [[nodiscard]] PoolOffset get_bucket_offset(std::uint64_t bucket) const {
-    return offset + bucket * kLineBytes;
-  }
-  [[nodiscard]] PoolOffset get_end_offset() const { return get_bucket_offset(bucket_count); }
-};
-
 // Immutable once constructed.
 struct Layout {
   // Fails with `corrupt` if the parameters in `geometry` are inconsistent.
   [[nodiscard]] static Result<Layout> parse(const Geometry& geometry);
 
+  // Returns a copy that knows only the first level of the index, and does not share `levels`.
+  [[nodiscard]] Layout clone() const;
   [[nodiscard]] PoolOptions get_options() const;
   // Returns the words of a new pool that are not zero.
   [[nodiscard]] std::vector<WordFill> list_initial_fills() const;
@@ -187,7 +175,12 @@ struct Layout {
   // The words of core/heap/pin_table.h. The two parts share no page.
   PoolOffset pin_hosts;
   PoolOffset pin_planes;
+  // The first level of the index. Its other levels are in segments.
   BucketArray index;
+  // The replicas of core/layout/level_directory.h, which share no page.
+  std::array<PoolOffset, 2> level_directories;
+  // What this process knows of all levels. Copies of a layout share it.
+  std::shared_ptr<IndexLevels> levels;
   PoolOffset data_begin;
   PoolOffset data_end;
 };

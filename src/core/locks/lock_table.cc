@@ -105,7 +105,7 @@ LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
   const auto is_conflicting_insert = [word](std::uint64_t other) {
     return is_same_lock(word, other);
   };
-  if (yield_to_tentative_insert(port_, buckets_, buckets, words, is_conflicting_insert))
+  if (yield_to_tentative_insert(port_, buckets_, buckets.lines, words, is_conflicting_insert))
     return {Outcome::contended};
   const auto count_empty = [words](std::size_t bucket) {
     return std::ranges::count(words.subspan(bucket * kWordsPerLine, kWordsPerLine), kFreeWord);

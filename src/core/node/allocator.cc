@@ -42,6 +42,17 @@ Status Allocator::add_draft(const AllocationRequest& request) {
   return refuse_allocation(request.bytes);
 }
 
+Result<Segment> Allocator::claim_free_segment() {
+  Segment segment{};
+  Duration wait_duration{};
+  RACKPOOL_TRY(ensure_capacity({.kind = ObjectKind::value,
+                                .bytes = layout_.geometry.get_segment_bytes(),
+                                .may_wait = true,
+                                .claimed_segment = &segment},
+                               wait_duration));
+  return segment;
+}
+
 Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_duration) {
   // The reader of a page that does not fit is served uncached.
   if (const Error* const loss = port_.get_shard_loss())
@@ -62,7 +73,8 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
     const TimePoint attempt_time = runtime_.get_time();
     std::unique_lock lock(claim_mutex_);
     const TimePoint locked_time = runtime_.get_time();
-    if (heap_.has_capacity(request.kind, request.bytes)) return {};
+    if (request.claimed_segment == nullptr && heap_.has_capacity(request.kind, request.bytes))
+      return {};
     const Shortage shortage = open_segment(request);
     if (shortage == Shortage::none) return {};
     if (!port_.confirm_round_trips()) return make_fenced_error(port_);
@@ -122,7 +134,7 @@ Duration Allocator::back_off(Duration attempt_duration) {
 Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
   if (const auto id = std::exchange(last_segments_[to_integer(request.kind)], std::nullopt)) {
     if (const auto segment = table_.reopen_segment(*id, get_label(request.kind), request.bytes))
-      return add_segment(*segment);
+      return add_segment(request, *segment);
   }
   const TimePoint now = runtime_.get_time();
   if (estimate_ && estimate_reuse_count_++ < max_estimate_reuse_count_ &&
@@ -142,7 +154,12 @@ Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
   return shortage;
 }
 
-Allocator::Shortage Allocator::add_segment(const Segment& segment) {
+Allocator::Shortage Allocator::add_segment(const AllocationRequest& request,
+                                           const Segment& segment) {
+  if (request.claimed_segment != nullptr) {
+    *request.claimed_segment = segment;
+    return Shortage::none;
+  }
   last_segments_[to_integer(segment.get_kind())] = segment.id;
   heap_.add_segment(segment);
   return Shortage::none;
@@ -167,7 +184,7 @@ Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& req
   }
   if (!segment) return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
   if (estimate.is_low()) callbacks_.request_space({.is_for_values = is_value});
-  return add_segment(*segment);
+  return add_segment(request, *segment);
 }
 
 Allocator::Shortage Allocator::check_limits(const AllocationRequest& request,

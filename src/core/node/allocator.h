@@ -21,6 +21,8 @@ struct AllocationRequest {
   bool may_wait;
   // As for Appender::try_append.
   std::uint64_t aligned_position = 0;
+  // If set, it receives the segment in place of the heap.
+  Segment* claimed_segment = nullptr;
 };
 
 // Thread-safe.
@@ -66,6 +68,9 @@ class Allocator {
   [[nodiscard]] Status add_draft(const AllocationRequest& request);
   void remove_draft(std::uint64_t bytes) { draft_bytes_ -= bytes; }
 
+  // Returns an empty open segment that the heap does not use. It waits and fails as a value does.
+  [[nodiscard]] Result<Segment> claim_free_segment();
+
   // While the lock is held, the heap gets no segment.
   [[nodiscard]] std::unique_lock<Mutex> block_claims() { return std::unique_lock(claim_mutex_); }
 
@@ -96,7 +101,7 @@ class Allocator {
   Duration back_off(Duration attempt_duration);
   Shortage open_segment(const AllocationRequest& request);
   Shortage open_sampled_segment(const AllocationRequest& request, SpaceEstimate& estimate);
-  Shortage add_segment(const Segment& segment);
+  Shortage add_segment(const AllocationRequest& request, const Segment& segment);
   // Returns why the request may not take a free segment, or `none`. `needed_count` is 0 if
   // `estimate` already shows that segment as taken, and otherwise 1.
   Shortage check_limits(const AllocationRequest& request, const SpaceEstimate& estimate,

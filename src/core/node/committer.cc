@@ -118,17 +118,18 @@ void Committer::wait_for_reservation(std::uint64_t filter) const {
 
 std::uint64_t Committer::find_busy_keys(std::span<Commit* const> commits,
                                         bool has_previous_sample) {
-  ArenaVector<PoolOffset> lines(2 * commits.size());
+  const std::size_t level_count = layout_.levels->get_level_count();
+  const std::size_t slot_count = level_count * kPairSlotCount;
+  ArenaVector<PoolOffset> lines(2 * level_count * commits.size());
   for (std::size_t index = 0; index < commits.size(); ++index)
-    std::ranges::copy(commits[index]->probe.buckets.lines, &lines[2 * index]);
-  ArenaVector<std::uint64_t> words(kPairSlotCount * commits.size());
+    list_key_lines(layout_, commits[index]->probe, level_count, &lines[2 * level_count * index]);
+  ArenaVector<std::uint64_t> words(slot_count * commits.size());
   port_.load_word_lines(lines, words);
   std::uint64_t filter = 0;
   for (std::size_t index = 0; index < commits.size(); ++index) {
     const Probe& probe = commits[index]->probe;
     std::uint64_t sum = 0;
-    for (const std::uint64_t word :
-         std::span(words).subspan(index * kPairSlotCount, kPairSlotCount))
+    for (const std::uint64_t word : std::span(words).subspan(index * slot_count, slot_count))
       sum += Slot(word).get_committed_tag() == probe.tag ? word : 0;
     if (std::exchange(slot_sums_[index], sum) != sum && has_previous_sample)
       filter |= reservation_.make_key_filter(probe);

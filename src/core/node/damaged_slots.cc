@@ -14,7 +14,7 @@ bool is_damaged_slot(Port& port, const Layout& layout, PoolOffset offset, Slot s
   if (!slot.is_committed() || slot.get_kind() != ObjectKind::value) return false;
   PrefixBuffer buffer;
   const std::optional<IdentifiedObject> object = load_identity(port, layout, slot, buffer);
-  return !object || !object->probe.buckets.contains(offset);
+  return !object || !is_slot_of_key(layout, object->probe, offset);
 }
 
 // Call it inside a read section, which keeps the slot's block from being reused.
@@ -49,12 +49,13 @@ Result<std::uint64_t> detail::Access::erase_damaged_slots(Session& session) {
   std::uint64_t erased_count = 0;
   for (ValueScanner scanner(member.port, member.layout, options); !scanner.is_finished();) {
     const std::uint64_t damaged_count = scanner.get_damaged_count();
-    PoolOffset offset = scanner.get_next_offset();
     {
       const SectionGuard section(state.get_sections());
       std::ignore = scanner.read_entries();
     }
-    for (; scanner.get_damaged_count() != damaged_count && offset < scanner.get_next_offset();
+    const auto [begin, size] = scanner.get_last_range();
+    for (PoolOffset offset = begin;
+         scanner.get_damaged_count() != damaged_count && offset < begin + size;
          offset = offset + kWordBytes) {
       const SectionGuard section(state.get_sections());
       erased_count += erase_slot_if_damaged(member, offset) ? 1 : 0;

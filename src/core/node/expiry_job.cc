@@ -22,7 +22,7 @@ constexpr Duration kMaxPassPause = 60s;
 constexpr Duration kActiveDuration = 5s;
 
 std::uint64_t get_part_count(const Layout& layout) {
-  return round_up(layout.index.bucket_count, kPartBucketCount) / kPartBucketCount;
+  return round_up(layout.levels->get_total_bucket_count(), kPartBucketCount) / kPartBucketCount;
 }
 
 }  // namespace

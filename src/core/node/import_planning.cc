@@ -42,8 +42,8 @@ Status Access::plan_import(Node& node, std::uint64_t max_key_count,
                            const std::function<Status(const KeyVisitor&)>& visit_keys) {
   const std::shared_ptr<Member> member = get_member(node);
   // Up to `index_capacity` keys fit without a plan.
-  if (!member || max_key_count <= member->layout.parameters.index_capacity) return {};
-  InsertPlan plan(member->layout.index);
+  if (!member || max_key_count <= member->layout.levels->get_capacity()) return {};
+  InsertPlan plan(*member->layout.levels);
   RACKPOOL_TRY(visit_keys(
       [&](Key key) { plan.add_key(Probe(member->layout, ObjectKind::value, key).hash); }));
   member->insert_plan = std::move(plan);

@@ -22,7 +22,7 @@ MemberResources::MemberResources(const Fabric& fabric, const Layout& layout, Run
 
 Member::Member(Attachment attachment, MemberResources resources, const Layout& pool_layout,
                Runtime& runtime, const MemberSettings& settings)
-    : layout(pool_layout),
+    : layout(pool_layout.clone()),
       tuning(settings.tuning),
       on_event(settings.options.on_event),
       counters(settings.counters),
@@ -116,7 +116,9 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
     renewal_operations_.push_back({kStore, offset, counters->page_hit_count.load()});
     renewal_operations_.push_back({kStore, offset + kWordBytes, counters->page_miss_count.load()});
   }
+  level_agent_.append_loads(renewal_operations_);
   signals.poll(renewal_operations_);
+  level_agent_.handle_renewal(renewal_operations_);
   std::copy_n(renewal_operations_.begin(), renewal.size(), renewal.begin());
   if (segments.has_unscanned() || audit.lacks_thread()) audit.wake();
   if (signals.get_value(Signal::expiry) != 0) expiry.ensure_started();
@@ -172,7 +174,7 @@ void Member::leave() {
     const PendingRecoveryWork pending_work =
         std::max(audit.get_pending_work(), cleaning.finish_cleaning());
     heap.run_exclusively([&](bool is_settled) {
-      if (is_settled && tenant_accounts.close_accounts())
+      if (is_settled && grower_count.load() == 0 && tenant_accounts.close_accounts())
         RecoveryState(port, layout).record_departure(pending_work);
       revoke_port();
     });

@@ -19,6 +19,7 @@
 #include "core/node/audit_job.h"
 #include "core/node/cleaning_job.h"
 #include "core/node/expiry_job.h"
+#include "core/node/index_growth.h"
 #include "core/node/recovery_job.h"
 #include "core/node/sealing_job.h"
 #include "core/node/tuning.h"
@@ -108,6 +109,8 @@ struct Member {
   ExpiryJob expiry{*this};
   // The first version sequence number that no session has reserved.
   std::atomic<std::uint64_t> next_sequence{1};
+  // The calls of `grow_index` in progress, whose segments the heap does not know.
+  std::atomic<std::uint32_t> grower_count{0};
 
  private:
   // Executes the agent's `renewal`, in one round trip with the signals and the statistics.
@@ -119,6 +122,7 @@ struct Member {
   const bool logs_fences_;
   FenceLog fence_log_;
   // Agent thread only.
+  LevelAgent level_agent_{port, layout, membership};
   std::vector<WordOperation> renewal_operations_;
   TimePoint statistics_time_{};
   // The recount word for which the agent has last woken the audit job.

@@ -164,6 +164,11 @@ Status NodeCore::join() {
     detachment_reason_.store(reason);
     supervisor_.wake();
   };
+  if (const Status adoption = catch_exceptions([&] { return adopt_index_levels(*member); });
+      !adoption) {
+    member->stop();
+    return adoption;
+  }
   const Status status = catch_exceptions([&] { member->start(on_detached, wake_supervisor); });
   if (!status) {
     member->stop();

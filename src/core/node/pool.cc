@@ -10,6 +10,7 @@
 #include "core/heap/segment_table.h"
 #include "core/index/index_sample.h"
 #include "core/index/slot.h"
+#include "core/layout/level_directory.h"
 #include "core/layout/node_record.h"
 #include "core/locks/lock_grants.h"
 #include "core/node/access.h"
@@ -18,6 +19,7 @@
 #include "core/pool/open_fabric.h"
 #include "core/pool/pool_counters.h"
 #include "core/pool/port_repair.h"
+#include "core/pool/stored_layout.h"
 #include "core/recovery/rollback.h"
 
 namespace rackpool {
@@ -82,6 +84,7 @@ void count_segment(const SegmentState& segment, const RecoveryState& recovery,
                    std::span<NodeStatus> nodes, NodeStatus& heir, PoolStatus& status) {
   const std::uint64_t segment_bytes = status.options.segment_bytes;
   const Permission& permission = segment.permission;
+  if (permission.holds_index()) return;
   if (segment.is_free()) status.free_segment_bytes += segment_bytes;
   if (recovery.is_unrecovered(permission)) ++status.unrecovered_segment_count;
   NodeStatus& owner = nodes[to_integer(get_node_id(permission.owner))];
@@ -110,6 +113,7 @@ void count_segment(const SegmentState& segment, const RecoveryState& recovery,
 
 PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
   const Geometry& geometry = layout.geometry;
+  std::ignore = LevelDirectory(layout).refresh(port);
   SegmentTable table(port, layout, runtime);
   PoolStatus status{.pool_id = geometry.pool_id,
                     .is_remote = port.has_network_latency(),
@@ -148,16 +152,21 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
 }
 
 IndexUsage sample_index(Port& port, const Layout& layout) {
+  std::ignore = LevelDirectory(layout).refresh(port);
   std::vector<std::uint64_t> words;
-  load_sample_rows(port, layout, 0, 1, words);
-  const std::uint64_t sample_count = words.size() / kWordsPerLine;
-  const auto estimate_count = [&](ObjectKind kind) {
-    const std::uint64_t slot_count = std::ranges::count_if(words, [&](std::uint64_t word) {
-      return Slot(word).is_committed() && Slot(word).get_kind() == kind;
-    });
-    return slot_count * layout.index.bucket_count / sample_count;
-  };
-  return {estimate_count(ObjectKind::value), estimate_count(ObjectKind::page)};
+  IndexUsage usage;
+  for (std::size_t level = 0; level < layout.levels->get_level_count(); ++level) {
+    load_sample_rows(port, layout, level, 0, 1, words);
+    const auto estimate_count = [&](ObjectKind kind) {
+      const std::uint64_t slot_count = std::ranges::count_if(words, [&](std::uint64_t word) {
+        return Slot(word).is_committed() && Slot(word).get_kind() == kind;
+      });
+      return slot_count * layout.levels->get_bucket_count(level) / (words.size() / kWordsPerLine);
+    };
+    usage.value_count += estimate_count(ObjectKind::value);
+    usage.page_count += estimate_count(ObjectKind::page);
+  }
+  return usage;
 }
 
 }  // namespace
@@ -191,7 +200,7 @@ Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options) {
 
 Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file) {
   RACKPOOL_ASSIGN(file, PoolFile::open(pool_file));
-  return Layout::parse(file.get_geometry()).map(&Layout::get_options);
+  return load_stored_layout(file).map(&Layout::get_options);
 }
 
 Result<std::uint64_t> load_initial_pool_bytes(const std::filesystem::path& pool_file) {

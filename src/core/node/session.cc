@@ -209,6 +209,15 @@ Result<std::uint64_t> Session::resume_scan(const ScanOptions& options, std::uint
   return 2 * scanner.get_next_bucket() + (has_damage ? 1 : 0);
 }
 
+Status Session::grow_index(
+    std::uint64_t capacity,
+    const std::function<void(std::uint64_t, std::uint64_t)>& report_progress) {
+  RACKPOOL_TRY(check_attached());
+  if (state_->get_sections().is_open())
+    return make_error(ErrorCode::invalid_argument, "grow_index cannot wait inside a read section");
+  return rackpool::grow_index(state_->get_member(), capacity, report_progress);
+}
+
 Result<Draft> Session::allocate(Key key, std::size_t value_size) {
   RACKPOOL_TRY(check_attached());
   RACKPOOL_ASSIGN(block_bytes, state_->get_writer().add_draft(key, value_size));

@@ -566,7 +566,7 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
       return make_error(
           ErrorCode::full,
           concatenate("the index is full: there is no free slot for the key (index_capacity is ",
-                      layout_.parameters.index_capacity, ")"));
+                      layout_.levels->get_capacity(), ")"));
     case Outcome::over_quota:
       counters_.refused_count.fetch_add(1, std::memory_order_relaxed);
       if (const std::int64_t key_count = quota_.get_own_max_key_count(); key_count != 0) {
@@ -577,7 +577,7 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
       return make_error(ErrorCode::full,
                         concatenate("the index is full for this tenant, whose quota is ",
                                     layout_.parameters.tenant_quota_percent, "% or ",
-                                    compute_max_key_count(layout_.parameters), " keys"));
+                                    compute_max_key_count(layout_), " keys"));
     default:
       return make_fenced_error(port_);
   }

@@ -18,7 +18,7 @@ TenantQuota make_quota(const Layout& layout, TenantId tenant, const TenantUsage&
           to_count(usage.block_bytes),
           to_count(usage.key_count),
           to_count(ByteLimit::compute_quota_bytes(layout, own, /*pinned_count=*/0)),
-          to_count(own.get_key_limit(layout.parameters)),
+          to_count(own.get_key_limit(layout)),
           own.max_bytes != 0,
           own.max_key_count != 0};
 }

@@ -6,8 +6,10 @@
 #include "core/base/errors.h"
 #include "core/heap/segment_table.h"
 #include "core/index/index_scan.h"
+#include "core/index/key_buckets.h"
 #include "core/index/object_reader.h"
 #include "core/index/transaction_table.h"
+#include "core/layout/level_directory.h"
 
 namespace rackpool {
 namespace {
@@ -26,9 +28,13 @@ class Checker {
   Checker(Port& port, const Layout& layout) : port_(port), layout_(layout), ranges_(port) {}
 
   CheckReport check_pool() {
+    if (const Status status = LevelDirectory(layout_).refresh(port_); !status) {
+      ++report_.problem_count;
+      report_.problems.push_back(status.error().message);
+    }
     std::uint64_t lost_count = 0;
-    scan_buckets(
-        port_, layout_.index, [](std::uint64_t) { return true; },
+    scan_index(
+        port_, layout_, [](std::uint64_t) { return true; },
         [&](PoolOffset slot_offset, std::uint64_t word) {
           if (word == layout_.get_empty_word(slot_offset)) return;
           if (word == 0) {
@@ -167,7 +173,8 @@ class Checker {
         findings[index]->problem = "lies in a free segment";
       } else if (Segment{{}, permission}.is_malformed(layout_.geometry)) {
         findings[index]->problem = "lies in a segment whose permission word is damaged";
-      } else if (get_kind(permission) != findings[index]->reference.slot.get_kind()) {
+      } else if (permission.holds_index() ||
+                 get_kind(permission) != findings[index]->reference.slot.get_kind()) {
         findings[index]->problem = "lies in a segment of the other kind";
       } else if (permission.owner == Incarnation::none &&
                  to_integer(findings[index]->reference.slot.get_offset()) %
@@ -191,8 +198,8 @@ class Checker {
       finding.object = identify_object(layout_, finding.reference.slot, loads[index].output);
       if (!finding.object) {
         finding.problem = "has a damaged header or key";
-      } else if (!get_checked(finding.object)
-                      .probe.buckets.contains(finding.reference.slot_offset)) {
+      } else if (!is_slot_of_key(layout_, get_checked(finding.object).probe,
+                                 finding.reference.slot_offset)) {
         finding.problem = "is in the wrong bucket";
       }
     }
@@ -217,28 +224,32 @@ class Checker {
   }
 
   void check_buckets(std::span<Finding* const> findings) {
-    std::vector<PoolOffset> lines;
-    for (const Finding* finding : findings) {
-      std::ranges::copy(get_checked(finding->object).probe.buckets.lines,
-                        std::back_inserter(lines));
+    const std::size_t level_count = layout_.levels->get_level_count();
+    const std::size_t line_count = 2 * level_count;
+    std::vector<PoolOffset> lines(findings.size() * line_count);
+    for (std::size_t index = 0; index < findings.size(); ++index) {
+      list_key_lines(layout_, get_checked(findings[index]->object).probe, level_count,
+                     &lines[index * line_count]);
     }
-    std::vector<std::uint64_t> words(findings.size() * kPairSlotCount);
+    std::vector<std::uint64_t> words(lines.size() * kWordsPerLine);
     port_.load_word_lines(lines, words);
     for (std::size_t index = 0; index < findings.size(); ++index) {
       Finding& finding = *findings[index];
-      const PairWords pair(&words[index * kPairSlotCount], kPairSlotCount);
-      if (has_duplicate(finding.reference, get_checked(finding.object).probe, pair)) {
+      if (has_duplicate(finding.reference, get_checked(finding.object).probe,
+                        {&lines[index * line_count], line_count},
+                        {&words[index * line_count * kWordsPerLine], line_count * kWordsPerLine})) {
         finding.problem = "shares its key with another slot";
       }
     }
   }
 
-  bool has_duplicate(const Reference& reference, const Probe& probe, PairWords words) {
-    for (std::uint32_t matches = match_tag(words, probe.tag); matches != 0;
+  bool has_duplicate(const Reference& reference, const Probe& probe, KeyLines lines,
+                     KeyWords words) {
+    for (PositionMask matches = match_key_tag(words, probe.tag); matches != 0;
          matches &= matches - 1) {
       const auto position = static_cast<std::size_t>(std::countr_zero(matches));
       const Slot other(words[position]);
-      if (probe.buckets.get_slot_offset(position) == reference.slot_offset ||
+      if (get_slot_offset(lines, position) == reference.slot_offset ||
           !other.is_in_bounds(layout_)) {
         continue;
       }

@@ -5,6 +5,7 @@
 #include "core/pool/creation/shard_plan.h"
 #include "core/pool/exited_nodes.h"
 #include "core/pool/pool_counters.h"
+#include "core/pool/stored_layout.h"
 #include "core/pool/stored_pool.h"
 
 namespace rackpool {
@@ -14,7 +15,7 @@ Result<ConversionSource> ConversionSource::open(const std::filesystem::path& pat
   RACKPOOL_TRY(migrate_pool(path));
   RACKPOOL_TRY(end_interrupted_session(path));
   RACKPOOL_ASSIGN(file, PoolFile::open(path));
-  RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+  RACKPOOL_ASSIGN(layout, load_stored_layout(file));
   ConversionSource source;
   source.options_ = layout.get_options();
   if (source.options_.is_native) {

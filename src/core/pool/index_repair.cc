@@ -15,7 +15,10 @@ namespace {
 class IndexRepair {
  public:
   IndexRepair(const PoolFile& file, Port& port, const Layout& layout)
-      : file_(file), port_(port), layout_(layout), value_bytes_(layout.geometry.segment_count) {}
+      : file_(file), port_(port), layout_(layout), value_bytes_(layout.geometry.segment_count) {
+    for (std::uint64_t index = 0; index < layout.levels->get_segment_count(); ++index)
+      value_bytes_[to_integer(layout.levels->get_segment(index))] = kIndexSegment;
+  }
 
   Result<IndexContents> repair_slots() {
     RACKPOOL_TRY(update_slots(std::bind_front(&IndexRepair::verify_slot, this)));
@@ -49,6 +52,9 @@ class IndexRepair {
   }
 
  private:
+  // In `value_bytes_`: the segment belongs to a level of the index.
+  static constexpr std::uint64_t kIndexSegment = UINT64_MAX;
+
   struct Reference {
     PoolOffset slot_offset;
     Slot slot;
@@ -62,8 +68,8 @@ class IndexRepair {
   template <typename Update>
   Status update_slots(Update update) {
     Status status;
-    scan_buckets(
-        port_, layout_.index, [](std::uint64_t word) { return Slot(word).get_fingerprint() != 0; },
+    scan_index(
+        port_, layout_, [](std::uint64_t word) { return Slot(word).get_fingerprint() != 0; },
         [&](PoolOffset offset, std::uint64_t word) {
           const Slot slot = update(offset, Slot(word));
           if (status && slot != Slot(word)) status = store_slot(offset, slot);
@@ -97,7 +103,8 @@ class IndexRepair {
     PrefixBuffer buffer;
     const Bytes prefix = load_prefix(port_, slot, buffer);
     const auto probe = parse_key(layout_, ObjectKind::value, slot.get_offset(), prefix);
-    if (!probe || !probe->buckets.contains(offset)) return probe && probe->tag == slot.get_tag();
+    if (!probe || !is_slot_of_key(layout_, *probe, offset))
+      return probe && probe->tag == slot.get_tag();
     const SizeClass size_class =
         get_size_class(ObjectHeader::decode(prefix.data()).get_object_bytes());
     return probe->tag != slot.get_tag() && size_class == slot.get_size_class() &&
@@ -107,11 +114,11 @@ class IndexRepair {
   // For an object that a slot of its bucket references under another tag. Either that tag is
   // damaged, or the slot is old. Unless the object's key has a slot, it gets a destroyed one.
   bool try_mark_key(const Probe& probe) {
-    std::array<std::uint64_t, kPairSlotCount> words{};
-    port_.load_word_lines(probe.buckets.lines, words);
-    if (match_tag(words, probe.tag) != 0) return true;
-    for (std::size_t position = 0; position < kPairSlotCount; ++position) {
-      const PoolOffset offset = probe.buckets.get_slot_offset(position);
+    KeyBuckets buckets(layout_, probe);
+    const KeyWords words = buckets.load_words(port_);
+    if (match_key_tag(words, probe.tag) != 0) return true;
+    for (std::size_t position = 0; position < words.size(); ++position) {
+      const PoolOffset offset = buckets.get_slot_offset(position);
       if (words[position] == layout_.get_empty_word(offset))
         return store_slot(offset, Slot(probe.tag, {}, {}).to_destroyed()).has_value();
     }
@@ -123,10 +130,11 @@ class IndexRepair {
     if (is_overwritten(offset, slot)) return kLostSlot;
     if (!slot.is_committed()) return {};
     const Slot lost = slot.get_kind() == ObjectKind::value ? slot.to_destroyed() : Slot();
-    if (!slot.is_in_bounds(layout_)) return lost;
+    if (!slot.is_in_bounds(layout_) || value_bytes_[get_segment_index(slot)] == kIndexSegment)
+      return lost;
     const Bytes block = load_block(slot);
     const std::optional<IdentifiedObject> object = identify_object(layout_, slot, block);
-    if (!object || !object->probe.buckets.contains(offset)) return lost;
+    if (!object || !is_slot_of_key(layout_, object->probe, offset)) return lost;
     const auto& [header, probe] = *object;
     if (!is_range_intact(header, header.compute_identity(probe.hash), block, 0, header.value_size))
       return lost;
@@ -141,11 +149,11 @@ class IndexRepair {
     const std::optional<IdentifiedObject> object = load_identity(port_, layout_, slot, buffers[0]);
     if (!object) return false;
     const auto& [header, probe] = *object;
-    std::array<std::uint64_t, kPairSlotCount> words{};
-    port_.load_word_lines(probe.buckets.lines, words);
-    for (std::size_t position = 0; position < kPairSlotCount; ++position) {
+    KeyBuckets buckets(layout_, probe);
+    const KeyWords words = buckets.load_words(port_);
+    for (std::size_t position = 0; position < words.size(); ++position) {
       const Slot other(words[position]);
-      const PoolOffset other_offset = probe.buckets.get_slot_offset(position);
+      const PoolOffset other_offset = buckets.get_slot_offset(position);
       if (other.get_tag() != probe.tag || other_offset == offset) continue;
       if (other.is_destroyed()) {
         obsolete_slots_.insert(other_offset);

@@ -16,6 +16,7 @@
 #include "core/pool/migration/migration.h"
 #include "core/pool/pool_counters.h"
 #include "core/pool/port_repair.h"
+#include "core/pool/stored_layout.h"
 #include "rackpool/pool.h"
 
 namespace rackpool {
@@ -69,7 +70,9 @@ Status clear_control_words(const PoolFile& file, const Layout& layout) {
   }
   RACKPOOL_TRY(clear_segment_words(file, layout));
   for (const WordFill& fill : layout.list_initial_fills()) {
-    if (fill.offset == layout.index.offset) continue;
+    if (fill.offset == layout.index.offset ||
+        std::ranges::count(layout.level_directories, fill.offset) != 0)
+      continue;
     std::vector<std::uint64_t> words(fill.bytes / kWordBytes);
     for (std::size_t index = 0; index < words.size(); ++index)
       words[index] = fill.get_word(fill.offset + index * kWordBytes);
@@ -101,7 +104,21 @@ Status rebuild_segments(const PoolFile& file, const Layout& layout, const IndexC
   std::ranges::transform(contents.segment_kinds, permissions.begin(), [&](const auto& kind) {
     return kind ? make_unscanned_permission(layout, owner, *kind).encode() : 0;
   });
+  for (std::uint64_t index = 0; index < layout.levels->get_segment_count(); ++index) {
+    permissions[to_integer(layout.levels->get_segment(index))] =
+        make_index_permission(layout.geometry).encode();
+  }
   return file.write_words(layout.geometry.get_permission_offset(SegmentId{0}), permissions);
+}
+
+// Drops each level whose directory is damaged. No node runs, so a pending level needs no wait.
+Status reset_level_state(const PoolFile& file, const Layout& layout) {
+  LevelState state = layout.levels->get_state();
+  state.is_pending = false;
+  const std::uint64_t word = LevelDirectory::encode(state);
+  for (const PoolOffset offset : layout.level_directories)
+    RACKPOOL_TRY(file.write_words(offset, {&word, 1}));
+  return {};
 }
 
 // Returns the table's words, with new counts and the file's own quotas.
@@ -123,7 +140,8 @@ Result<std::vector<std::uint64_t>> rebuild_tenant_table(const PoolFile& file, co
 Status restore_pool(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, open_for_restore(path));
   RACKPOOL_TRY(file.set_pool_id(get_system_runtime().get_random() | 1));
-  RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+  RACKPOOL_ASSIGN(layout, load_stored_layout(file));
+  RACKPOOL_TRY(reset_level_state(file, layout));
   RACKPOOL_TRY(repair_port_words(file, layout, make_file_writer(file)));
   RACKPOOL_ASSIGN(contents, repair_index(file, layout));
   RACKPOOL_TRY(rebuild_segments(file, layout, contents));

@@ -9,6 +9,7 @@
 #include "core/pool/exited_nodes.h"
 #include "core/pool/migration/migration.h"
 #include "core/pool/pool_counters.h"
+#include "core/pool/stored_layout.h"
 
 namespace rackpool {
 namespace {
@@ -16,14 +17,15 @@ namespace {
 // A tentative slot counts, because an atomic publish is saved before its slots are committed.
 Status check_has_no_values(const PoolFile& file) {
   constexpr std::uint64_t kPartBytes = 256 << 10;
-  RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+  RACKPOOL_ASSIGN(layout, load_stored_layout(file));
   const auto is_value_slot = [](std::uint64_t word) {
     return !Slot(word).is_empty() && Slot(word).get_kind() == ObjectKind::value;
   };
-  const std::uint64_t index_bytes = layout.index.bucket_count * kLineBytes;
-  for (std::uint64_t position = 0; position < index_bytes; position += kPartBytes) {
-    std::vector<std::uint64_t> words(std::min(kPartBytes, index_bytes - position) / kWordBytes);
-    RACKPOOL_TRY(file.read_words(layout.index.offset + position, words));
+  for (std::uint64_t bucket = 0; bucket < layout.levels->get_total_bucket_count();) {
+    const BucketArray extent = layout.levels->get_extent(bucket, kPartBytes / kLineBytes);
+    bucket += extent.bucket_count;
+    std::vector<std::uint64_t> words(extent.bucket_count * kWordsPerLine);
+    RACKPOOL_TRY(file.read_words(extent.offset, words));
     if (std::ranges::any_of(words, is_value_slot)) {
       return make_error(ErrorCode::conflict,
                         concatenate("pool file ", file.get_path(), " holds saved values"));

@@ -9,8 +9,9 @@ namespace rackpool {
 
 // Returns how many values one tenant may have. The index holds about 5/4 of its capacity. With 9/8
 // as the base, the default quota lets one tenant reach the capacity.
-[[nodiscard]] inline std::uint64_t compute_max_key_count(const PoolParameters& parameters) {
-  return round_up(parameters.index_capacity * 9 * parameters.tenant_quota_percent, 800) / 800;
+[[nodiscard]] inline std::uint64_t compute_max_key_count(const Layout& layout) {
+  return round_up(layout.levels->get_capacity() * 9 * layout.parameters.tenant_quota_percent, 800) /
+         800;
 }
 
 // Limits of one tenant that replace those of `tenant_quota_percent`. Zero keeps that limit.
@@ -18,9 +19,9 @@ struct OwnQuota {
   std::int64_t max_bytes = 0;
   std::int64_t max_key_count = 0;
 
-  [[nodiscard]] std::int64_t get_key_limit(const PoolParameters& parameters) const {
+  [[nodiscard]] std::int64_t get_key_limit(const Layout& layout) const {
     return max_key_count != 0 ? max_key_count
-                              : static_cast<std::int64_t>(compute_max_key_count(parameters));
+                              : static_cast<std::int64_t>(compute_max_key_count(layout));
   }
   friend bool operator==(const OwnQuota&, const OwnQuota&) = default;
 };
@@ -60,7 +61,8 @@ struct ByteLimit {
   [[nodiscard]] static std::int64_t compute_quota_bytes(const Layout& layout, const OwnQuota& own,
                                                         std::uint64_t pinned_count) {
     const std::uint64_t total_count = layout.geometry.segment_count;
-    const auto count = static_cast<std::int64_t>(total_count - pinned_count);
+    const auto count =
+        static_cast<std::int64_t>(total_count - pinned_count - layout.levels->get_segment_count());
     const std::uint64_t percent = own.max_bytes != 0 ? 100 : layout.parameters.tenant_quota_percent;
     const std::int64_t quota_count =
         std::min(count * static_cast<std::int64_t>(percent) / 100,

@@ -67,7 +67,7 @@ void TenantAccounts::update_budgets(TenantAccount& account, const TenantTable::C
   const TenantUsage& total = state.total;
   const ByteLimit limit = exact_limit.value_or(ByteLimit::get_lower_bound(layout_, state.quota));
   const auto segment_bytes = static_cast<std::int64_t>(layout_.geometry.get_segment_bytes());
-  const std::int64_t max_key_count = state.quota.get_key_limit(layout_.parameters);
+  const std::int64_t max_key_count = state.quota.get_key_limit(layout_);
   const auto compute_budget = [this](std::int64_t headroom, std::int64_t max_budget) {
     return has_limits() ? std::clamp<std::int64_t>(headroom / kHeadroomDivisor, 0, max_budget)
                         : tenant_format::kMaxCount;

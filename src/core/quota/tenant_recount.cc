@@ -67,9 +67,10 @@ Duration TenantRecount::try_begin_recount() {
   } else if (word.need == RecountNeed::deferred) {
     const TimePoint now = runtime_.get_time();
     if (!deferred_time_)
-      deferred_time_ = now + std::max(parameters.lease_duration,
-                                      kDeferredDelayPerBucket *
-                                          static_cast<std::int64_t>(layout_.index.bucket_count));
+      deferred_time_ =
+          now + std::max(parameters.lease_duration,
+                         kDeferredDelayPerBucket *
+                             static_cast<std::int64_t>(layout_.levels->get_total_bucket_count()));
     if (now < *deferred_time_) return std::min(*deferred_time_ - now, parameters.lease_duration);
   }
   if (!table_.change_recount_word(word,
@@ -108,11 +109,12 @@ TenantRecount::UsageByTenant TenantRecount::repair_table() {
 Duration TenantRecount::scan_next_part() {
   const SectionStack::PacedCall call(get_checked(sections_), Duration::zero());
   const TimePoint start_time = runtime_.get_time();
-  const std::uint64_t bucket_count = layout_.index.bucket_count;
+  const IndexLevels& levels = *layout_.levels;
   do {
-    count_buckets(std::min(kSectionBucketCount, bucket_count - next_bucket_));
-  } while (next_bucket_ < bucket_count && runtime_.get_time() - start_time < kScanStepDuration);
-  if (next_bucket_ < bucket_count) {
+    count_buckets(levels.get_extent(next_bucket_, kSectionBucketCount));
+  } while (next_bucket_ < levels.get_total_bucket_count() &&
+           runtime_.get_time() - start_time < kScanStepDuration);
+  if (next_bucket_ < levels.get_total_bucket_count()) {
     return std::min(kStepIdleFactor * (runtime_.get_time() - start_time),
                     layout_.parameters.renew_deadline);
   }
@@ -120,10 +122,9 @@ Duration TenantRecount::scan_next_part() {
   return kFlushWaitCount * flush_interval_;
 }
 
-void TenantRecount::count_buckets(std::uint64_t bucket_count) {
-  const PoolOffset offset = layout_.index.get_bucket_offset(next_bucket_);
-  next_bucket_ += bucket_count;
-  const std::span words = std::span(words_).first(bucket_count * kWordsPerLine);
+void TenantRecount::count_buckets(const BucketArray& buckets) {
+  next_bucket_ += buckets.bucket_count;
+  const std::span words = std::span(words_).first(buckets.bucket_count * kWordsPerLine);
   prefixes_.resize(words_.size());
   slots_.clear();
   slots_.reserve(words_.size());
@@ -136,7 +137,7 @@ void TenantRecount::count_buckets(std::uint64_t bucket_count) {
   };
   {
     const SectionGuard section(get_checked(sections_));
-    port_.load_words(offset, words);
+    port_.load_words(buckets.offset, words);
     for (const std::uint64_t word : words) {
       has_missed_values_ |= Slot(word).is_marker();
       if (!holds_value(layout_, Slot(word))) continue;

@@ -45,8 +45,8 @@ class TenantRecount {
   [[nodiscard]] bool is_revoked(Incarnation incarnation);
   // Returns the counts of the table, after it has reset the damaged and the duplicate entries.
   UsageByTenant repair_table();
-  // Adds the values of `bucket_count` buckets to `scanned_`, inside one read section.
-  void count_buckets(std::uint64_t bucket_count);
+  // Adds the values of `buckets` to `scanned_`, inside one read section.
+  void count_buckets(const BucketArray& buckets);
 
   Port& port_;
   const Layout& layout_;

@@ -38,7 +38,7 @@ struct TenantUsage {
   [[nodiscard]] double get_share(const Layout& layout) const {
     const double bytes = std::abs(block_bytes) + std::abs(tail_bytes) + std::abs(pending_bytes);
     return std::max(bytes / (layout.data_end - layout.data_begin),
-                    static_cast<double>(std::abs(key_count)) / layout.parameters.index_capacity);
+                    static_cast<double>(std::abs(key_count)) / layout.levels->get_capacity());
   }
 
   TenantUsage& operator+=(const TenantUsage& other) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/index/key_buckets.h"
 #include "core/index/transaction_table.h"
 
 namespace rackpool {
@@ -29,8 +30,8 @@ void SegmentWalker::reserve_scratch() {
   buffer_.reserve(std::max(window_bytes, kMaxHeaderCount * kMaxPrefixBytes));
   windows_.reserve(kMaxHeaderCount);
   objects_.reserve(object_count);
-  buckets_.reserve(2 * object_count);
-  bucket_words_.reserve(kPairSlotCount * object_count);
+  buckets_.reserve(2 * kMaxLevelCount * object_count);
+  bucket_words_.reserve(kMaxKeySlotCount * object_count);
   references_.reserve(object_count);
 }
 
@@ -109,6 +110,8 @@ void SegmentWalker::load_windows(const Walk& walk, std::uint64_t window_bytes) {
 
 void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
   const PoolOffset window_end = window.offset + window.output.size();
+  if (objects_.empty() && !RACKPOOL_MUTANT(walk_first_level_only))
+    level_count_ = layout_.levels->get_level_count();
   while (!walk.is_damaged && walk.position >= window.offset && walk.position < walk.end &&
          std::min(walk.position + kMaxPrefixBytes, walk.end) <= window_end) {
     const Bytes object = window.output.subspan(walk.position - window.offset);
@@ -118,6 +121,10 @@ void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
           get_size_class(ObjectHeader::get_view(object.data()).get_object_bytes());
       objects_.emplace_back(walk.position, size_class);
       for (const PoolOffset line : probe->buckets.lines) buckets_.push_back(line);
+      for (std::size_t level = 1; level < level_count_; ++level) {
+        for (const PoolOffset line : select_level_pair(*layout_.levels, level, probe->hash).lines)
+          buckets_.push_back(line);
+      }
       size = get_block_bytes(size_class);
       walk.stride = size;
     } else {
@@ -135,8 +142,9 @@ std::span<const LinkedObject> SegmentWalker::find_slots() {
   if (objects_.empty()) return {};
   bucket_words_.resize(buckets_.size() * kWordsPerLine);
   port_.load_word_lines(buckets_, bucket_words_);
-  for (std::size_t index = 0; index < objects_.size(); ++index) {
-    const auto [object_offset, size_class] = objects_[index];
+  for (std::size_t index = 0; index < buckets_.size() / 2; ++index) {
+    const auto [object_offset, size_class] =
+        objects_[level_count_ == 1 ? index : index / level_count_];
     const PairWords words(&bucket_words_[index * kPairSlotCount], kPairSlotCount);
     // A marker may stand for the object.
     std::uint32_t matches = match_reference(words, object_offset);

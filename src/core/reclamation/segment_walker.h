@@ -93,7 +93,9 @@ class SegmentWalker {
   std::vector<std::byte> buffer_;
   std::vector<CachedLoad> windows_;
   std::vector<std::pair<PoolOffset, SizeClass>> objects_;
-  // Two for each of `objects_`.
+  // As known before the first of `objects_` was noted.
+  std::size_t level_count_ = 1;
+  // Two for each of `objects_` and each level.
   std::vector<PoolOffset> buckets_;
   std::vector<std::uint64_t> bucket_words_;
   std::vector<LinkedObject> references_;

@@ -1,6 +1,7 @@
 #include "core/recovery/index_audit.h"
 
 #include "core/index/index_scan.h"
+#include "core/index/key_buckets.h"
 #include "core/index/object_reader.h"
 #include "core/index/transaction_table.h"
 
@@ -71,9 +72,7 @@ bool IndexAudit::poll_open_segments() {
 
 bool IndexAudit::scan_next_part() {
   const SectionStack::PacedCall call(sections_, Duration::zero());
-  BucketArray part = layout_.index;
-  part.offset = layout_.index.get_bucket_offset(next_bucket_);
-  part.bucket_count = std::min(kPartBucketCount, layout_.index.bucket_count - next_bucket_);
+  const BucketArray part = layout_.levels->get_extent(next_bucket_, kPartBucketCount);
   scan_buckets(
       port_, part, [](std::uint64_t word) { return !Slot(word).is_empty(); },
       [this](PoolOffset offset, std::uint64_t word) { count_slot(offset, Slot(word)); });
@@ -84,7 +83,8 @@ bool IndexAudit::scan_next_part() {
     TransactionTable(port_, layout_).settle_blocked_changes(repairs_);
   }
   next_bucket_ += part.bucket_count;
-  return next_bucket_ == layout_.index.bucket_count;
+  if (RACKPOOL_MUTANT(audit_first_level_only)) return next_bucket_ == layout_.index.bucket_count;
+  return next_bucket_ == layout_.levels->get_total_bucket_count();
 }
 
 void IndexAudit::count_slot(PoolOffset offset, Slot slot) {
@@ -122,7 +122,7 @@ void IndexAudit::verify_headers() {
     if (!probe)
       probe = parse_key(layout_, ObjectKind::value, slot.get_offset(), loads[index].output);
     Tally& tally = tallies_[to_integer(layout_.get_segment_id(slot.get_offset()))];
-    if (probe && probe->buckets.contains(offset) && probe->get_kind() == slot.get_kind()) {
+    if (probe && is_slot_of_key(layout_, *probe, offset) && probe->get_kind() == slot.get_kind()) {
       // A stray store may have changed the label.
       tally.kind = probe->get_kind();
       continue;
@@ -132,7 +132,8 @@ void IndexAudit::verify_headers() {
     damage_.report(slot);
     if (!RACKPOOL_MUTANT(count_destroyed_object)) tally.linked_bytes -= slot.get_block_bytes();
     const Slot destroyed =
-        (probe && probe->buckets.contains(offset) ? Slot(probe->tag, {}, {}) : slot).to_destroyed();
+        (probe && is_slot_of_key(layout_, *probe, offset) ? Slot(probe->tag, {}, {}) : slot)
+            .to_destroyed();
     const bool is_page = destroyed.get_kind() == ObjectKind::page;
     repairs_.push_back(make_slot_clear(
         offset, slot.get_word(), is_page ? layout_.get_empty_word(offset) : destroyed.get_word()));
@@ -144,6 +145,7 @@ void IndexAudit::verify_headers() {
 // `linked_bytes`. The current count thus gives a lower bound, and the initial one an upper bound.
 IndexAudit::Correction IndexAudit::compute_correction(const SegmentState& state) const {
   const Tally& tally = tallies_[to_integer(state.id)];
+  if (state.permission.holds_index()) return {};
   if (RACKPOOL_MUTANT(skip_garbage_correction) && !tally.is_unscanned) return {};
   // The segment has been cleaned meanwhile.
   if (state.get_kind() != tally.kind || state.permission.sealed_bytes < tally.sealed_bytes)

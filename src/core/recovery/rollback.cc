@@ -129,7 +129,7 @@ void clear_tentative_slots(Port& port, const Layout& layout, SectionStack& secti
   const std::vector<SegmentRange> windows = load_commit_windows(port, layout, segments);
   std::uint64_t total_bytes = 0;
   for (const SegmentRange& window : windows) total_bytes += window.size;
-  if (total_bytes < layout.index.bucket_count * kLineBytes ||
+  if (total_bytes < layout.levels->get_total_bucket_count() * kLineBytes ||
       RACKPOOL_RARE_PATH(always_walk_open_segments)) {
     SegmentWalker walker(port, layout, sections);
     walker.search_ranges(windows, [&](std::span<const LinkedObject> found) {
@@ -142,8 +142,8 @@ void clear_tentative_slots(Port& port, const Layout& layout, SectionStack& secti
   } else {
     std::vector<bool> is_listed(layout.geometry.segment_count);
     for (const Segment& segment : segments) is_listed[to_integer(segment.id)] = true;
-    scan_buckets(
-        port, layout.index, [](std::uint64_t word) { return Slot(word).is_tentative(); },
+    scan_index(
+        port, layout, [](std::uint64_t word) { return Slot(word).is_tentative(); },
         [&](PoolOffset offset, std::uint64_t word) {
           const Slot slot(word);
           if (slot.is_in_bounds(layout) &&

@@ -117,7 +117,8 @@ void PoolService::execute(Incarnation issuer, std::span<WordOperation> operation
   std::unique_lock exclusive(get_port_mutex(issuer), std::defer_lock);
   const bool may_change_permission =
       std::ranges::any_of(operations, [&](const WordOperation& operation) {
-        return operation.is_atomic() && !device.is_control_word(operation.offset);
+        return operation.is_atomic() && !device.is_control_word(operation.offset) &&
+               !device.find_segment(operation.offset);
       });
   may_change_permission ? exclusive.lock() : shared.lock();
   ExchangeChain chain;

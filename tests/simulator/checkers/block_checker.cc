@@ -1,5 +1,7 @@
 #include "simulator/checkers/block_checker.h"
 
+#include "core/layout/level_directory.h"
+
 namespace rackpool::simulation {
 namespace {
 
@@ -29,7 +31,7 @@ BlockChecker::BlockChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& 
       fences_(fences),
       values_(values),
       deadlines_(deadlines),
-      index_(layout.index),
+      layout_(layout),
       safe_epoch_(layout.safe_epoch),
       transactions_{layout.transactions,
                     layout.geometry.port_count * kTransactionsPerPort * kTransactionBytes},
@@ -44,7 +46,21 @@ BlockChecker::TaskState& BlockChecker::get_task_state(const Task& task) {
 }
 
 bool BlockChecker::is_index_word(PoolOffset offset) const {
-  return offset - index_.offset < index_.bucket_count * kLineBytes;
+  const IndexLevels& levels = *layout_.levels;
+  for (std::uint64_t bucket = 0; bucket < levels.get_total_bucket_count();) {
+    const BucketArray extent = levels.get_extent(bucket);
+    if (offset - extent.offset < extent.bucket_count * kLineBytes) return true;
+    bucket += extent.bucket_count;
+  }
+  return false;
+}
+
+void BlockChecker::load_levels() {
+  const Status status =
+      LevelDirectory(layout_).refresh([this](PoolOffset offset, std::span<std::uint64_t> words) {
+        std::memcpy(words.data(), pool_.get_device().get_address(offset), words.size_bytes());
+      });
+  if (!status) recorder_.report_violation("consistency", status.error().message);
 }
 
 BlockChecker::LineRange BlockChecker::get_range(std::uint64_t offset, std::uint64_t size) const {
@@ -115,6 +131,14 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
   if (name == "section_opened") {
     task.is_in_section = true;
     task.section_epoch = arguments[0];
+  } else if (name == "levels_loaded" && Incarnation{arguments[0]} != Incarnation::none) {
+    known_level_counts_[Incarnation{arguments[0]}] = arguments[1];
+  } else if (name == "level_activated") {
+    for (const auto& [incarnation, level_count] : known_level_counts_) {
+      if (level_count > arguments[0] || fences_.is_revoked(incarnation)) continue;
+      recorder_.report_violation("grace_period", "the unrevoked ", format_incarnation(incarnation),
+                                 " does not know the insertable level ", arguments[0]);
+    }
   } else if (name == "section_closed") {
     end_section(task);
   } else if (name == "marker_resolved" || name == "marker_settled" ||
@@ -205,6 +229,7 @@ void BlockChecker::handle_word_change(Incarnation issuer, const WordOperation& o
       position < transactions_.size && position % kTransactionBytes == 0 && current >> 61 == 2) {
     return commit_transaction(issuer, operation.offset);
   }
+  if (std::ranges::count(layout_.level_directories, operation.offset) != 0) load_levels();
   if (operation.offset == safe_epoch_) {
     for (const TaskState& task : tasks_) check_section_epoch(task);
   }
@@ -219,6 +244,10 @@ void BlockChecker::handle_word_change(Incarnation issuer, const WordOperation& o
 
 void BlockChecker::change_permission(LineRange segment, Permission previous, Permission current) {
   check_fault_box(segment, current);
+  if (current.holds_index()) check_unreferenced(segment, "given to the index");
+  if (!current.holds_index() &&
+      is_index_word(PoolOffset{first_offset_ + segment.begin * kLineBytes}))
+    recorder_.report_violation("overlap", "a segment of a published level has left the index");
   if (current == Permission{}) check_unreferenced(segment, "returned to the pool");
   std::uint64_t position = 0;
   for (Line& line : get_lines(segment)) {
@@ -317,9 +346,9 @@ void BlockChecker::check_rolled_back(Incarnation incarnation) {
   }
 }
 
-std::vector<PoolOffset> BlockChecker::list_linked_blocks() const {
+std::vector<PoolOffset> BlockChecker::list_linked_blocks(std::span<const PoolOffset> slots) const {
   std::vector<PoolOffset> blocks;
-  for (PoolOffset slot = index_.offset; is_index_word(slot); slot = slot + kWordBytes) {
+  for (const PoolOffset slot : slots) {
     const std::uint64_t word = pool_.get_device().get_word(slot);
     if (is_committed(word)) blocks.push_back(PoolOffset{decode_offset(word)});
   }

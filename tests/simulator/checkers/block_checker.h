@@ -28,7 +28,7 @@ class BlockChecker final : public PoolObserver {
   // Reports a tentative slot that `incarnation` has left behind.
   void check_rolled_back(Incarnation incarnation);
   [[nodiscard]] bool has_tentative_slots() const { return !tentative_slots_.empty(); }
-  [[nodiscard]] std::vector<PoolOffset> list_linked_blocks() const;
+  [[nodiscard]] std::vector<PoolOffset> list_linked_blocks(std::span<const PoolOffset> slots) const;
 
   void handle_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) override;
   void handle_compare_exchange(Incarnation issuer, const WordOperation& operation) override;
@@ -67,6 +67,7 @@ class BlockChecker final : public PoolObserver {
   };
 
   TaskState& get_task_state(const Task& task);
+  void load_levels();
   [[nodiscard]] bool is_index_word(PoolOffset offset) const;
   [[nodiscard]] LineRange get_range(std::uint64_t offset, std::uint64_t size) const;
   [[nodiscard]] LineRange decode_slot(std::uint64_t word) const;
@@ -92,7 +93,10 @@ class BlockChecker final : public PoolObserver {
   FenceChecker& fences_;
   ValueChecker& values_;
   DeadlineChecker& deadlines_;
-  BucketArray index_;
+  // How many levels each incarnation knows, once it has joined.
+  std::map<Incarnation, std::uint64_t> known_level_counts_;
+  // This checker keeps its levels current.
+  const Layout& layout_;
   PoolOffset safe_epoch_;
   PoolRange transactions_;
   std::uint64_t first_offset_;

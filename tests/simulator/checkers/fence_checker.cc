@@ -81,6 +81,9 @@ void FenceChecker::handle_word_change(Incarnation issuer, const WordOperation& o
   } else if (offset < geometry.get_record_offset(NodeId{0})) {
     const Incarnation owner = Permission::decode(previous).owner;
     is_allowed = owner == Incarnation::none || owner == issuer || is_revoked(owner);
+  } else if (const std::optional<SegmentId> segment = pool_.get_device().find_segment(offset)) {
+    const PoolOffset word = geometry.get_permission_offset(*segment);
+    is_allowed = Permission::decode(pool_.get_device().get_word(word)).holds_index();
   } else {
     is_allowed = offset - geometry.get_control_offset() < geometry.control_bytes;
   }

@@ -25,10 +25,13 @@ class ShardedPool::CheckedLink final : public Link {
   }
   void read_lines(std::span<const LineRead> reads) override {
     const std::size_t position = pool_.checker_.get_position();
+    std::vector<LineRead> word_reads;
+    std::ranges::copy_if(reads, std::back_inserter(word_reads), [this](const LineRead& read) {
+      return pool_.pool_.holds_words(read.offset);
+    });
     link_->read_lines(reads);
-    for (const LineRead& read : reads) {
-      if (get_loss_flag()->load() || read.offset >= pool_.map_.geometry.get_segment_offset({}))
-        continue;
+    for (const LineRead& read : word_reads) {
+      if (get_loss_flag()->load()) continue;
       shard::WireReader words(read.bytes);
       for (std::size_t done = 0; done < read.bytes.size(); done += kWordBytes)
         check_word(read.offset + done, words.read_value<std::uint64_t>(), position);

@@ -140,7 +140,8 @@ std::size_t ReplicationChecker::check_load(Incarnation issuer, PoolOffset offset
   const Geometry& geometry = device.get_geometry();
   const bool is_permission =
       offset >= geometry.get_permission_offset({}) && offset < geometry.get_record_offset({});
-  if (!is_permission && !device.is_control_word(offset)) return first_position;
+  const bool is_level_word = device.find_segment(offset) && pool_.holds_words(offset);
+  if (!is_permission && !is_level_word && !device.is_control_word(offset)) return first_position;
   // The word held each change's `previous` since the change before that one.
   std::size_t position = first_position;
   bool is_found = false;

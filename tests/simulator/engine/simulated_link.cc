@@ -99,7 +99,7 @@ void SimulatedLink::read_lines(std::span<const LineRead> reads) {
     if (is_attached() && !pool_.device_.is_line_range(read.offset, read.bytes.size())) {
       pool_.executor_.read_lines(incarnation_, read);
       pool_.notify_denial(incarnation_, read.offset);
-    } else if (is_attached() && read.offset < pool_.get_geometry().get_segment_offset({})) {
+    } else if (is_attached() && pool_.holds_words(read.offset)) {
       read_uncached_lines(read, site);
     } else {
       pool_.executor_.read_lines(incarnation_, read);

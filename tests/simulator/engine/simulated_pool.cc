@@ -213,6 +213,14 @@ void SimulatedPool::release_links(const Process& process) {
   }
 }
 
+bool SimulatedPool::holds_words(PoolOffset offset) const {
+  const std::optional<SegmentId> segment = device_.find_segment(offset);
+  return !segment ||
+         (device_.is_word(offset) &&
+          Permission::decode(device_.get_word(get_geometry().get_permission_offset(*segment)))
+              .holds_index());
+}
+
 std::string SimulatedPool::describe_offset(PoolOffset offset) const {
   const Geometry& geometry = get_geometry();
   const std::array<std::tuple<const char*, PoolOffset, std::uint64_t>, 5> regions{{

@@ -78,6 +78,8 @@ class SimulatedPool {
   [[nodiscard]] bool is_native() const { return options_.is_native; }
   // Unchecked access that takes no step.
   [[nodiscard]] const Device& get_device() const { return device_; }
+  // Whether `offset` precedes the segments, or lies in a segment of the index.
+  [[nodiscard]] bool holds_words(PoolOffset offset) const;
   // A hash of every change of the memory so far, with its time.
   [[nodiscard]] std::uint64_t get_history_hash() const { return history_hash_; }
 

@@ -30,6 +30,23 @@ std::pair<std::vector<std::byte>, std::size_t> Client::draw_read_range() {
   return {std::vector(random_.draw_below(max_bytes), kUnwrittenByte), offset};
 }
 
+bool Client::grow_index(std::uint64_t capacity) {
+  std::ignore = begin_call("grow_index");
+  const Status status = session_->grow_index(capacity);
+  const LevelState state = world_.get_levels().get_state();
+  const bool is_expected =
+      status ? world_.get_levels().get_capacity() >= capacity &&
+                   (!state.is_pending || state.capacity > capacity)
+             : has_error(status, ErrorCode::fenced) || has_error(status, ErrorCode::full) ||
+                   (has_error(status, ErrorCode::invalid_argument) && state.capacity > capacity) ||
+                   (has_error(status, ErrorCode::corrupt) && world_.configuration.has_damage());
+  if (!is_expected) {
+    world_.recorder.report_violation("error_codes", "grow_index(", capacity,
+                                     "): ", status ? "no effect" : status.error().describe());
+  }
+  return note_result(status);
+}
+
 bool Client::get_value(KeyIndex key) {
   auto [output, offset] = draw_read_range();
   const Call call = begin_call("get");

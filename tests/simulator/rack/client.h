@@ -31,6 +31,7 @@ class Client {
   // Stores the value in pieces, leaves a gap, and sometimes abandons the draft.
   bool publish_draft(KeyIndex key, std::size_t size);
   bool erase_value(KeyIndex key, std::optional<Version> expected = {});
+  bool grow_index(std::uint64_t capacity);
   // Erases each value whose header is damaged.
   bool repair_index();
   void get_batch(std::span<const KeyIndex> keys);

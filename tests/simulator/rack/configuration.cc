@@ -205,6 +205,9 @@ Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count) {
   Configuration configuration{.seed = seed, .pool = {.node_count = node_count}};
   draw_pool(random, configuration);
   if (seed >= kFirstShardedSeed) adapt_pool_to_devices(random, configuration);
+  configuration.has_growth = seed % kFirstShardedSeed >= kFirstGrowthSeed;
+  if (configuration.has_growth)
+    configuration.pool.pool_bytes += random.draw_between(2, 10) * configuration.pool.segment_bytes;
   draw_schedule(random, configuration);
   draw_faults(random, configuration);
   if (seed >= kFirstShardedSeed) draw_device_faults(random, configuration);
@@ -226,6 +229,7 @@ std::vector<std::string_view> list_features(const Configuration& configuration) 
   if (configuration.move_count != 0) features.emplace_back("moves");
   if (configuration.device_fault_count != 0)
     append_frequent_kinds(configuration.device_faults, kDeviceFaultNames, features);
+  if (configuration.has_growth) features.emplace_back("growth");
   if (configuration.links.is_native) features.emplace_back("native");
   if (configuration.format.has_pins) features.emplace_back("pins");
   if (configuration.workload.has_token_group) features.emplace_back("token_group");

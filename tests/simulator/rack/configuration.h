@@ -64,6 +64,8 @@ enum class DeviceFaultKind {
 inline constexpr std::uint64_t kFirstShardedSeed = 1'000'000'000;
 // From this one on, nodes also map the devices.
 inline constexpr std::uint64_t kFirstMappedSeed = 2 * kFirstShardedSeed;
+// The index grows in the seeds from this one on, with one device or with several.
+inline constexpr std::uint64_t kFirstGrowthSeed = 500'000'000;
 
 inline constexpr std::array<std::string_view, to_integer(DeviceFaultKind::count)> kDeviceFaultNames{
     "device_kill", "device_erase",    "device_old_memory", "device_pause",
@@ -138,6 +140,7 @@ struct Configuration {
   WorkloadOptions workload;
   Weights<FaultKind> faults;
   std::uint32_t fault_count = 0;
+  bool has_growth = false;
   std::uint32_t device_count = 1;
   ShardedPoolOptions devices;
   Weights<DeviceFaultKind> device_faults;
@@ -159,8 +162,8 @@ struct Configuration {
 // A `node_count` of 0 lets the seed choose.
 [[nodiscard]] Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count = 0);
 // Returns the operations and faults that make up at least a quarter of their kind, "deadlines" or
-// "no_deadlines", "damage" or "no_damage", and "remote", "devices", "slow_failover", "moves" and
-// "one_node" if they apply.
+// "no_deadlines", "damage" or "no_damage", and "remote", "devices", "growth", "slow_failover",
+// "moves" and "one_node" if they apply.
 [[nodiscard]] std::vector<std::string_view> list_features(const Configuration& configuration);
 [[nodiscard]] std::string describe_configuration(const Configuration& configuration);
 

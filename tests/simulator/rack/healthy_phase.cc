@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "core/heap/segment_state.h"
+#include "core/index/key_buckets.h"
 #include "core/index/object_format.h"
 #include "core/layout/cleaning_reserve.h"
 #include "core/layout/tenant_format.h"
@@ -19,6 +21,8 @@ class HealthyPhase {
 
   void run() {
     wait_for_renewals();
+    world_.wait_until([this] { return !world_.get_levels().get_state().is_pending; }, "liveness",
+                      [] { return "a level of the index stays pending"; });
     if (world_.configuration.format.has_pins) release_all_pins();
     if (world_.random.draw_percent(20)) stall_machine();
     for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id) {
@@ -49,10 +53,16 @@ class HealthyPhase {
       allocate_everything(client.get_session());
       fill_pool(client);
     });
-    run_client(draw_node(), [&](Client& client) {
-      for (KeyIndex key = first_key; key < world_.values.get_key_count(); ++key)
-        require_condition(client.get_value(key), "read from a full pool");
-    });
+    const std::uint32_t reader_count = rack_.get_node_count() / 16 + 1;
+    std::vector<const Task*> readers;
+    for (std::uint32_t reader = 0; reader < reader_count; ++reader) {
+      readers.push_back(&start_client(draw_node(), [&, reader](Client& client) {
+        for (KeyIndex key = first_key + reader; key < world_.values.get_key_count();
+             key += reader_count)
+          require_condition(client.get_value(key), "read from a full pool");
+      }));
+    }
+    for (const Task* reader : readers) world_.scheduler.join_task(*reader);
     world_.values.check_linearizability();
   }
 
@@ -198,7 +208,11 @@ class HealthyPhase {
     const auto are_all_expected = [&] {
       for (segment = 0; segment < geometry_.segment_count; ++segment) {
         const PoolOffset word = geometry_.get_permission_offset(SegmentId{segment});
-        if (!is_expected(Permission::decode(load_word(word)))) return false;
+        const Permission permission = Permission::decode(load_word(word));
+        if (world_.get_levels().has_segment(SegmentId{segment})
+                ? permission != make_index_permission(geometry_)
+                : !is_expected(permission))
+          return false;
       }
       return true;
     };
@@ -210,13 +224,16 @@ class HealthyPhase {
     wait_for_segments("leak", "is not free although the pool is empty",
                       [](const Permission& permission) { return permission == Permission{}; });
     const Layout& layout = world_.layout;
-    for (const BucketArray& table : {layout.index, layout.locks, layout.load_locks}) {
+    std::vector<BucketArray> tables{layout.locks, layout.load_locks};
+    for (std::uint64_t bucket = 0; bucket < world_.get_levels().get_total_bucket_count();)
+      bucket += tables.emplace_back(layout.levels->get_extent(bucket)).bucket_count;
+    for (const BucketArray& table : tables) {
       for (PoolOffset slot = table.offset; slot < table.get_end_offset();
            slot = slot + kWordBytes) {
         const auto is_free = [&] { return load_word(slot) == table.get_empty_word(slot); };
         if (is_free()) continue;
         const Incarnation holder{load_word(slot) & kIncarnationMask};
-        if (table.offset != layout.index.offset && world_.fences.is_revoked(holder)) {
+        if (table.offset < layout.index.offset && world_.fences.is_revoked(holder)) {
           run_client(draw_node(),
                      [&](Client& client) { acquire_all_locks(client.get_session(), table); });
         }
@@ -240,8 +257,7 @@ class HealthyPhase {
   [[nodiscard]] std::map<TenantId, TenantUsage> count_linked_values() const {
     const Layout& layout = world_.layout;
     std::map<TenantId, TenantUsage> usages;
-    for (PoolOffset offset = layout.index.offset; offset < layout.index.get_end_offset();
-         offset = offset + kWordBytes) {
+    for (const PoolOffset offset : world_.list_index_slots()) {
       const Slot slot(load_word(offset));
       if (!holds_value(layout, slot)) continue;
       const std::byte* const object = world_.pool.get_device().get_address(slot.get_offset());
@@ -318,7 +334,8 @@ class HealthyPhase {
 
   // Values may take every segment but the share that is reserved for pages.
   [[nodiscard]] std::uint64_t count_value_segments() const {
-    return geometry_.segment_count - count_reserved_segments(geometry_.segment_count);
+    return geometry_.segment_count - count_reserved_segments(geometry_.segment_count) -
+           world_.get_levels().get_segment_count();
   }
 
   // Each draft has the size of a segment and a tenant of its own, so that no quota applies.
@@ -344,8 +361,8 @@ class HealthyPhase {
   [[nodiscard]] std::optional<std::string> find_insertable_name(const std::string& tenant) const {
     for (std::uint64_t index = 0; index < kMaxNameCount; ++index) {
       std::string name = std::to_string(index);
-      const BucketPair buckets = Probe(world_.layout, ObjectKind::value, {tenant, name}).buckets;
-      for (std::size_t position = 0; position < kPairSlotCount; ++position) {
+      KeyBuckets buckets(world_.layout, Probe(world_.layout, ObjectKind::value, {tenant, name}));
+      for (std::size_t position = 0; position < buckets.get_words().size(); ++position) {
         if (Slot(load_word(buckets.get_slot_offset(position))).is_empty()) return name;
       }
     }
@@ -356,9 +373,7 @@ class HealthyPhase {
   // garbage. Cleaning leaves up to two fillers in each segment.
   void put_into_garbage(Client& client) {
     std::uint64_t used_bytes = count_value_segments() * 2 * kSealBytes;
-    const BucketArray& index = world_.layout.index;
-    for (PoolOffset offset = index.offset; offset < index.get_end_offset();
-         offset = offset + kWordBytes) {
+    for (const PoolOffset offset : world_.list_index_slots()) {
       const Slot slot(load_word(offset));
       if (slot.is_committed() && slot.get_kind() == ObjectKind::value)
         used_bytes += slot.get_block_bytes();

@@ -56,7 +56,7 @@ class Forger {
 
   // Overwrites one of the node's own objects with another object, or gives it other sizes.
   void forge_header() {
-    std::vector<PoolOffset> blocks = world_.blocks.list_linked_blocks();
+    std::vector<PoolOffset> blocks = world_.blocks.list_linked_blocks(world_.list_index_slots());
     if (blocks.empty()) return;
     const PoolOffset source = blocks[random_.draw_below(blocks.size())];
     std::erase_if(blocks, [&](PoolOffset block) {

@@ -193,6 +193,28 @@ void create_keys(World& world) {
   }
 }
 
+// Nodes often request it at the same time, and shortly before the aligned bursts of clients.
+void run_growth(World& world, Node& node, const std::function<bool()>& should_stop) {
+  const Configuration& configuration = world.configuration;
+  Random random(world.random.draw_bits());
+  Client client(world, node);
+  const Duration period = configuration.duration / 5;
+  const auto wait_for_turn = [&] {
+    const Duration end = (world.scheduler.get_time() / period + 1) * period +
+                         random.draw_duration(random.draw_percent(50) ? period / 100 : period);
+    while (world.scheduler.get_time() < end && !should_stop()) {
+      world.scheduler.sleep_for(
+          std::min(end - world.scheduler.get_time(), configuration.pool.tick_interval));
+    }
+  };
+  for (wait_for_turn(); !should_stop(); wait_for_turn()) {
+    const std::uint64_t capacity = world.get_levels().get_capacity();
+    const std::uint64_t addend =
+        random.draw_from<std::uint64_t>({0, 1, capacity, 3 * capacity, 4 * capacity, 300});
+    if (client.ensure_session(period)) client.grow_index(capacity + addend);
+  }
+}
+
 void run_workload(World& world, Node& node, const std::function<bool()>& should_stop) {
   Workload workload(world, node);
   for (workload.wait_for_burst(); !should_stop(); workload.wait_for_burst()) workload.run_burst();

@@ -30,6 +30,9 @@ struct World {
 
   // Runs Inspector::check, which must find no problem without damage, even while nodes write.
   void check_consistency();
+  // Both reflect the pool's memory now.
+  [[nodiscard]] const IndexLevels& get_levels() const { return *layout.levels; }
+  [[nodiscard]] std::vector<PoolOffset> list_index_slots() const;
 
   // Whether an atomic publish has run for three quarters of its timeout, by a time during `call`.
   // Only such a publish may cancel an export.

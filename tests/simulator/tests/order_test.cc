@@ -159,7 +159,11 @@ Status write_around_condition(Session& session, const Features& features, std::s
                               std::uint64_t) {
   if (node_index == 1) {
     Write erase{.key = kKeys[0], .kind = Write::Kind::erase};
-    return session.put_atomic({&erase, 1});
+    RACKPOOL_TRY(session.put_atomic({&erase, 1}));
+    // The next erase would otherwise remove a wrong value before the other node reads it.
+    Counters counters;
+    for (int count = 0; count < 3; ++count) RACKPOOL_TRY(counters.load_values(session, features));
+    return {};
   }
   constexpr std::array<std::uint64_t, 3> kNumbers{1, 2, 3};
   std::array<Write, 3> writes{{{kKeys[0], get_bytes(kNumbers[0])},

@@ -101,7 +101,7 @@ class Executor {
       case WordOperation::Kind::fetch_add:
         return device_.is_control_word(operation.offset);
       case WordOperation::Kind::compare_exchange:
-        return device_.is_control_word(operation.offset) ||
+        return device_.is_control_word(operation.offset) || is_index_word(operation.offset) ||
                can_change_permission(issuer, operation);
       default:
         return false;
@@ -165,6 +165,13 @@ class Executor {
   }
 
  private:
+  [[nodiscard]] bool is_index_word(PoolOffset offset) {
+    const std::optional<SegmentId> segment = device_.find_segment(offset);
+    return segment && Permission::decode(
+                          memory_.peek_word(device_.get_geometry().get_permission_offset(*segment)))
+                          .holds_index();
+  }
+
   [[nodiscard]] bool can_change_permission(Incarnation issuer, const WordOperation& operation) {
     if (!device_.is_permission_change(operation)) return false;
     const Incarnation next = Permission::decode(operation.operand).owner;

@@ -52,7 +52,18 @@ Status dirty_first_pages(const PoolFile& file, std::uint64_t size) {
 }  // namespace
 
 Result<std::uint64_t> compute_control_checksum(const PoolFile& file) {
-  return compute_checksum(file, file.get_geometry().get_segment_offset(SegmentId{0}));
+  const Geometry& geometry = file.get_geometry();
+  RACKPOOL_ASSIGN(checksum, compute_checksum(file, geometry.get_segment_offset(SegmentId{0})));
+  std::vector<std::uint64_t> permissions(geometry.segment_count);
+  RACKPOOL_TRY(file.read_words(geometry.get_permission_offset(SegmentId{0}), permissions));
+  std::vector<std::uint64_t> words;
+  for (std::uint32_t id = 0; id < geometry.segment_count; ++id) {
+    if (!Permission::decode(permissions[id]).holds_index()) continue;
+    words.resize(geometry.get_segment_bytes() / kWordBytes);
+    RACKPOOL_TRY(file.read_words(geometry.get_segment_offset(SegmentId{id}), words));
+    checksum += XXH3_64bits_withSeed(words.data(), words.size() * kWordBytes, id) << 1;
+  }
+  return checksum;
 }
 
 Result<std::uint64_t> compute_pool_checksum(const PoolFile& file) {

@@ -5,7 +5,8 @@
 
 namespace rackpool {
 
-// Covers all words before the segments, whose objects have checksums of their own.
+// Covers all words before the segments, and the segments of the index. Objects have checksums of
+// their own.
 [[nodiscard]] Result<std::uint64_t> compute_control_checksum(const PoolFile& file);
 // Covers the segments too. It is never 0.
 [[nodiscard]] Result<std::uint64_t> compute_pool_checksum(const PoolFile& file);
