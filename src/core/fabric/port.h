@@ -126,6 +126,13 @@ class Port {
     load_word_lines({&last_line, 1}, last_words);
     return last_words;
   }
+  // Performs `loads`, and returns the words of `line`, which it loads in no particular order with
+  // them. Behind a simulated cache, both take one round trip.
+  [[nodiscard]] virtual std::array<std::uint64_t, kWordsPerLine> load_batch_and_line(
+      std::span<const CachedLoad> loads, PoolOffset line) {
+    load_batch(loads);
+    return load_line_after_lines({}, {}, line);
+  }
   // Announces loads and an atomic on `lines`. It has no effect on what any operation returns.
   virtual void prefetch_lines(std::span<const PoolOffset> /*lines*/) const {}
 

@@ -267,7 +267,7 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
                                                              std::size_t line_count) {
   const std::span lines(&lines_[first_line], line_count);
   const std::span words(&words_[first_line * kWordsPerLine], line_count * kWordsPerLine);
-  are_counts_current_ = batch.needs_counts && !port_.is_direct();
+  are_counts_current_ = batch.needs_counts && !port_.is_direct() && !port_.has_shards();
   if (are_counts_current_) {
     const std::array counts = port_.load_line_after_lines(
         lines, words, TransactionTable(port_, layout_).get_counts_offset());
@@ -407,7 +407,15 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
 [[gnu::always_inline]] inline void IndexReader::look_up_group(const Batch& batch,
                                                               std::size_t count) {
   const std::span loads(loads_.data(), plan_loads(batch, find_candidates(batch, count)));
-  if (!loads.empty()) port_.load_batch(loads);
+  if (batch.needs_counts && !are_counts_current_ && !port_.is_direct()) {
+    // Shards order no loads within a round trip, so the counts follow the slots with the objects.
+    const std::array counts =
+        port_.load_batch_and_line(loads, TransactionTable(port_, layout_).get_counts_offset());
+    trace_.counts = {counts[0], counts[1]};
+    are_counts_current_ = true;
+  } else if (!loads.empty()) {
+    port_.load_batch(loads);
+  }
   const Candidate* candidate = candidates_.data();
   for (const CachedLoad& load : loads) {
     if (!deliver_object(batch, *candidate, load.output)) [[unlikely]] {

@@ -61,17 +61,20 @@ std::vector<ConnectionTable::Pointer> ConnectionTable::list_connections() const 
   return connections;
 }
 
-void ConnectionTable::wait_for_events(std::size_t loop_index,
-                                      std::vector<Pointer>& connections) const {
+bool ConnectionTable::wait_for_events(std::size_t loop_index, std::vector<Pointer>& connections,
+                                      int timeout_ms) const {
   connections.clear();
-  std::array<epoll_event, 64> events{};
-  const int count = ::epoll_wait(loops_[loop_index].get(), events.data(), events.size(), 100);
+  std::array<epoll_event, 64> events;
+  const int count =
+      ::epoll_wait(loops_[loop_index].get(), events.data(), events.size(), timeout_ms);
+  if (count <= 0) return false;
   const std::shared_lock lock(mutex_);
-  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+  for (const epoll_event& event : std::span(events).first(count)) {
     const std::uint64_t id = event.data.u64;
     if (const auto found = entries_.find(id); found != entries_.end())
       connections.push_back(found->second.connection);
   }
+  return !connections.empty();
 }
 
 }  // namespace rackpool::tcp

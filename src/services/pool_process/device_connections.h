@@ -44,8 +44,10 @@ class ConnectionTable {
 
   [[nodiscard]] Pointer find_connection(std::uint64_t id) const;
   [[nodiscard]] std::vector<Pointer> list_connections() const;
-  // Sets `connections` to those of the loop that have events, after waiting for up to 100 ms.
-  void wait_for_events(std::size_t loop_index, std::vector<Pointer>& connections) const;
+  // Sets `connections` to those of the loop that have events, after waiting for up to `timeout_ms`.
+  // Returns whether there are any.
+  bool wait_for_events(std::size_t loop_index, std::vector<Pointer>& connections,
+                       int timeout_ms) const;
 
  private:
   struct Entry {

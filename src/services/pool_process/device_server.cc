@@ -7,6 +7,7 @@
 #include "core/base/cores.h"
 #include "core/base/errors.h"
 #include "core/fabric/shard/wire.h"
+#include "core/fabric/transport/spin_policy.h"
 #include "services/pool_process/device_connections.h"
 #include "services/pool_process/scratch_buffer.h"
 
@@ -17,13 +18,15 @@ using namespace std::chrono_literals;
 
 // No further request of a connection is read while more than this is waiting to be sent.
 constexpr std::size_t kMaxUnsentResponseBytes = std::size_t{1} << 20;
+// Responses leave at this size, while the processor's cache holds them.
+constexpr std::size_t kSendThresholdBytes = std::size_t{128} << 10;
 // A head sends the records again that this limit drops.
 constexpr std::size_t kMaxUnsentRecordBytes = std::size_t{64} << 20;
 constexpr Duration kReconnectInterval = 20ms;
 constexpr int kStopCheckIntervalMs = 100;
 
-// Heartbeats wait for no other request, and leases for no page. The loops of all other requests
-// come next, and then those that compute handshakes.
+// Heartbeats and leases each have a loop, so that they wait for no other request. The loops of
+// words come next, then those of pages, and then those that compute handshakes.
 constexpr std::size_t kControlLoop = 0;
 constexpr std::size_t kLeaseLoop = 1;
 constexpr std::size_t kFirstDataLoop = 2;
@@ -31,6 +34,8 @@ constexpr std::size_t kFirstDataLoop = 2;
 using ConnectionPointer = ConnectionTable::Pointer;
 
 struct LoopState {
+  SpinPolicy spin_policy{300us};
+  std::vector<ConnectionPointer> ready_connections;
   ScratchBuffer buffer;
   // Those on which this thread has queued messages since it last waited.
   std::vector<ConnectionPointer> unflushed_connections;
@@ -84,13 +89,13 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
     const std::size_t loop_count = get_first_handshake_loop() + handshake_loop_count_;
     RACKPOOL_TRY(connections_.create_loops(loop_count));
     for (std::size_t index = 0; index < loop_count; ++index) {
-      start_thread("device-server", [this, index, state = LoopState(),
-                                     ready = std::vector<ConnectionPointer>()]() mutable {
-        connections_.wait_for_events(index, ready);
-        if (index < get_first_handshake_loop()) return serve_connections(ready, state);
-        for (const ConnectionPointer& connection : ready) assign_connection(connection);
-      });
+      start_thread("device-server",
+                   [this, index, state = LoopState()]() mutable { run_loop_round(index, state); });
     }
+    // A renewal that waited for a time slice would make the nodes pace their calls. Without
+    // CAP_SYS_NICE or RLIMIT_RTPRIO, the thread keeps its priority.
+    const sched_param parameters{.sched_priority = static_cast<int>(ThreadPriority::lease)};
+    pthread_setschedparam(threads_[kLeaseLoop].native_handle(), SCHED_RR, &parameters);
     start_thread("device-accept", [this] { accept_connection(); });
     start_thread("device-tick", [this] { run_tick(); });
     return {};
@@ -134,13 +139,27 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
   }
 
   [[nodiscard]] std::size_t get_first_handshake_loop() const {
-    return kFirstDataLoop + data_loop_count_;
+    return kFirstDataLoop + 2 * data_loop_count_;
   }
 
   [[nodiscard]] std::size_t select_loop(MessageKind kind) {
     if (kind == MessageKind::control) return kControlLoop;
     if (kind == MessageKind::lease) return kLeaseLoop;
-    return kFirstDataLoop + data_connection_count_++ % data_loop_count_;
+    const std::size_t group = kind == MessageKind::pages ? 1 : 0;
+    return kFirstDataLoop + group * data_loop_count_ +
+           data_connection_counts_[group]++ % data_loop_count_;
+  }
+
+  void run_loop_round(std::size_t index, LoopState& state) {
+    std::vector<ConnectionPointer>& ready = state.ready_connections;
+    const auto block = [&] { connections_.wait_for_events(index, ready, kStopCheckIntervalMs); };
+    if (index >= kFirstDataLoop && index < kFirstDataLoop + data_loop_count_) {
+      state.spin_policy.wait([&] { return connections_.wait_for_events(index, ready, 0); }, block);
+    } else {
+      block();
+    }
+    if (index < get_first_handshake_loop()) return serve_connections(ready, state);
+    for (const ConnectionPointer& connection : ready) assign_connection(connection);
   }
 
   void accept_connection() {
@@ -220,7 +239,7 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
     MessageStream& stream = connection.stream;
     std::unique_lock lock(connection.mutex);
     while (true) {
-      if (!connection.is_outgoing && stream.get_unsent_bytes() > kMaxUnsentResponseBytes) {
+      if (!connection.is_outgoing && stream.get_unsent_bytes() > kSendThresholdBytes) {
         stream.send_queued();
         if (stream.get_unsent_bytes() > kMaxUnsentResponseBytes) break;
       }
@@ -305,7 +324,8 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
   std::unique_ptr<asio::ssl::context> client_context_;
   FileDescriptor listener_;
   ConnectionTable connections_;
-  std::atomic<std::size_t> data_connection_count_{0};
+  // Of words, and of pages.
+  std::array<std::atomic<std::size_t>, 2> data_connection_counts_{};
   // Guards `peer_addresses_`, and additions to `threads_`.
   std::mutex peer_mutex_;
   std::vector<std::string> peer_addresses_;

@@ -53,14 +53,25 @@ void EmulatedPort::load_batch(std::span<const CachedLoad> loads) {
 }
 
 void EmulatedPort::load_batch_through_link(std::span<const CachedLoad> loads,
-                                           const LoadObserver& observer) {
+                                           const LoadObserver& observer,
+                                           const LineRead* word_read) {
   RACKPOOL_SCHEDULE_POINT(cached_load);
   const bool is_in_range = std::ranges::all_of(loads, [&](const CachedLoad& load) {
     return is_range_below(load.offset, load.output.size(), end_offset_);
   });
-  if (is_in_range) return link_cache_.load_batch(loads, observer);
+  if (is_in_range) return link_cache_.load_batch(loads, observer, word_read);
   detach();
+  if (word_read != nullptr) std::ranges::fill(word_read->bytes, std::byte{0xff});
   for (const CachedLoad& load : loads) std::ranges::fill(load.output, std::byte{0xff});
+}
+
+std::array<std::uint64_t, kWordsPerLine> EmulatedPort::load_batch_and_line(
+    std::span<const CachedLoad> loads, PoolOffset line) {
+  const MappingAccessScope scope(get_link());
+  std::array<std::uint64_t, kWordsPerLine> words;
+  const LineRead read{line, std::as_writable_bytes(std::span(words))};
+  load_batch_through_link(loads, {}, &read);
+  return words;
 }
 
 void EmulatedPort::load_and_hash(std::span<const CachedLoad> loads,

@@ -48,6 +48,8 @@ class EmulatedPort final : public Port {
   std::array<std::uint64_t, kWordsPerLine> load_line_after_lines(std::span<const PoolOffset> lines,
                                                                  std::span<std::uint64_t> words,
                                                                  PoolOffset last_line) override;
+  std::array<std::uint64_t, kWordsPerLine> load_batch_and_line(std::span<const CachedLoad> loads,
+                                                               PoolOffset line) override;
   void prefetch_lines(std::span<const PoolOffset> lines) const override;
 
   [[nodiscard]] bool is_attached() override { return is_direct() || Port::is_attached(); }
@@ -73,8 +75,8 @@ class EmulatedPort final : public Port {
     return std::atomic_ref(*port_word_).load() == attached_word_;
   }
 
-  void load_batch_through_link(std::span<const CachedLoad> loads,
-                               const LoadObserver& observer = {});
+  void load_batch_through_link(std::span<const CachedLoad> loads, const LoadObserver& observer = {},
+                               const LineRead* word_read = nullptr);
   void load_word_lines_through_link(std::span<const PoolOffset> lines,
                                     std::span<std::uint64_t> words,
                                     const LineRead* last_read = nullptr);

@@ -48,7 +48,8 @@ LinkCache::LinkCache(CacheStorage& storage, MeteredLink& link, Runtime& runtime,
       adversary_(runtime, geometry, mode),
       write_completions_(runtime) {}
 
-void LinkCache::load_batch(std::span<const CachedLoad> loads, const LoadObserver& observer) {
+void LinkCache::load_batch(std::span<const CachedLoad> loads, const LoadObserver& observer,
+                           const LineRead* word_read) {
   ArenaVector<Fill> fills;
   fills.reserve(2 * loads.size());
   for (const CachedLoad& load : loads)
@@ -60,7 +61,7 @@ void LinkCache::load_batch(std::span<const CachedLoad> loads, const LoadObserver
     plan_speculative_fill(adversary_.choose_speculative_range({last.offset, last.output.size()}),
                           fills);
   }
-  execute_fills(fills, observer);
+  execute_fills(fills, observer, word_read);
 }
 
 void LinkCache::plan_load(const CachedLoad& load, std::uint32_t load_index,
@@ -100,14 +101,15 @@ void LinkCache::plan_speculative_fill(PoolRange range, ArenaVector<Fill>& fills)
   });
 }
 
-void LinkCache::execute_fills(std::span<Fill> fills, const LoadObserver& observer) {
-  if (fills.empty()) return;
+void LinkCache::execute_fills(std::span<Fill> fills, const LoadObserver& observer,
+                              const LineRead* word_read) {
+  if (fills.empty() && word_read == nullptr) return;
   std::size_t staging_bytes = 0;
   for (const Fill& fill : fills) staging_bytes += fill.is_in_place() ? 0 : fill.get_size();
   ArenaVector<std::array<std::byte, kLineBytes>> staging(staging_bytes / kLineBytes);
 
   ArenaVector<LineRead> reads;
-  reads.reserve(fills.size());
+  reads.reserve(fills.size() + 1);
   std::byte* staged = reinterpret_cast<std::byte*>(staging.data());
   for (Fill& fill : fills) {
     fill.lines = fill.is_in_place() ? fill.output : std::exchange(staged, staged + fill.get_size());
@@ -118,6 +120,7 @@ void LinkCache::execute_fills(std::span<Fill> fills, const LoadObserver& observe
       destination += count * kLineBytes;
     });
   }
+  if (word_read != nullptr) reads.push_back(*word_read);
   // Each part is installed while the processor's cache holds it and the next is in flight.
   struct {
     std::span<Fill> fills;

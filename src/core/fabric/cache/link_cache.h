@@ -23,7 +23,9 @@ class LinkCache {
   LinkCache(CacheStorage& storage, MeteredLink& link, Runtime& runtime, const Geometry& geometry,
             CacheMode mode);
 
-  void load_batch(std::span<const CachedLoad> loads, const LoadObserver& observer = {});
+  // `word_read`, if set, bypasses the cache, and shares the round trip of the fills.
+  void load_batch(std::span<const CachedLoad> loads, const LoadObserver& observer = {},
+                  const LineRead* word_read = nullptr);
   void store(PoolOffset offset, Bytes bytes);
   // Completes at the calling thread's next `barrier`, or earlier.
   void flush(PoolRange range, bool should_invalidate);
@@ -61,7 +63,8 @@ class LinkCache {
 
   void plan_load(const CachedLoad& load, std::uint32_t load_index, ArenaVector<Fill>& fills);
   void plan_speculative_fill(PoolRange range, ArenaVector<Fill>& fills);
-  void execute_fills(std::span<Fill> fills, const LoadObserver& observer = {});
+  void execute_fills(std::span<Fill> fills, const LoadObserver& observer = {},
+                     const LineRead* word_read = nullptr);
   // Copies the received lines to the output and the cache.
   void complete_fill(const Fill& fill);
 

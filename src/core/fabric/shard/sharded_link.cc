@@ -8,8 +8,9 @@ namespace {
 
 // A failover can wait for etcd, or for an operator. A node that gives up loses its locks.
 constexpr Duration kMaxFailoverWait = std::chrono::seconds(30);
-// A transfer of at least this size uses the lane of pages.
+// A batch uses the lane of pages if its long ranges total at least this size.
 constexpr std::size_t kMinPageLaneBytes = 32 << 10;
+constexpr std::size_t kMinLongRangeBytes = 4 << 10;
 
 Lane choose_lane(Lane lane) { return is_lease_thread() ? Lane::lease : lane; }
 
@@ -184,6 +185,7 @@ void ShardedLink::transfer_lines(std::span<const Transfer> transfers) {
   while (!transfers.empty() && !get_loss_flag()->load()) {
     RequestBatch batch(map_.get_shard_count());
     std::size_t batch_bytes = 0;
+    std::size_t long_range_bytes = 0;
     while (!transfers.empty() && batch_bytes < RequestBatch::kMaxLineBytes) {
       const PoolOffset offset = transfers.front().offset + sent_bytes;
       const auto rest = transfers.front().bytes.subspan(sent_bytes);
@@ -206,10 +208,11 @@ void ShardedLink::transfer_lines(std::span<const Transfer> transfers) {
         request->payload.push_back(part);
       }
       batch_bytes += part.size();
+      if (part.size() >= kMinLongRangeBytes) long_range_bytes += part.size();
       sent_bytes = part.size() == rest.size() ? 0 : sent_bytes + part.size();
       if (part.size() == rest.size()) transfers = transfers.subspan(1);
     }
-    send_batch(batch, batch_bytes >= kMinPageLaneBytes ? Lane::pages : Lane::words);
+    send_batch(batch, long_range_bytes >= kMinPageLaneBytes ? Lane::pages : Lane::words);
   }
 }
 

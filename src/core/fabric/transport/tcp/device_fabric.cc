@@ -8,6 +8,7 @@
 #include "core/base/errors.h"
 #include "core/fabric/shard/sharded_fabric.h"
 #include "core/fabric/shard/wire.h"
+#include "core/fabric/transport/spin_policy.h"
 #include "core/fabric/transport/tcp/message_stream.h"
 #include "core/fabric/transport/tcp/pacer.h"
 
@@ -21,6 +22,16 @@ using shard::Lane;
 // handshake continues at the connection's first use.
 constexpr Duration kPreconnectTimeout = std::chrono::seconds(5);
 constexpr Duration kMinLastPreconnectTimeout = std::chrono::milliseconds(100);
+
+constexpr std::chrono::microseconds kMaxSpin{1000};
+
+// By Lane. The first message of a connection selects the device's event loop for it.
+constexpr std::array kLaneKinds{MessageKind::lease, MessageKind::shard, MessageKind::pages};
+
+std::size_t get_list_index(std::size_t device, Lane lane) {
+  return device * kLaneKinds.size() + to_integer(lane);
+}
+Lane get_lane(std::size_t list_index) { return static_cast<Lane>(list_index % kLaneKinds.size()); }
 
 // It belongs to one thread while it has pending calls, so no call waits for another thread.
 struct DeviceConnection {
@@ -61,7 +72,7 @@ struct DeviceDirectory {
   Mutex mutex;
   // Those of the pool's location, and then those that only the map has.
   std::vector<std::string> addresses;
-  // By device, the idle connections of closed channels, apart from those of the lease lane. A join
+  // By device, the idle connections of closed channels in the lane of words. A join
   // opens three channels in turn, and a handshake costs as much as a hundred requests.
   std::vector<std::list<DeviceConnection>> spare_connections{kMaxDeviceCount};
 };
@@ -77,15 +88,14 @@ class DeviceChannel final : public shard::Channel {
   DeviceChannel(std::shared_ptr<DeviceDirectory> directory, std::uint64_t node_count)
       : directory_(std::move(directory)),
         pacer_(get_system_runtime(), node_count),
-        idle_lists_(2 * kMaxDeviceCount) {
+        idle_lists_(kLaneKinds.size() * kMaxDeviceCount) {
     if (node_count > 1) connect_devices();
   }
 
   void start(std::span<Call* const> calls) override {
     ConnectionList connections;
     for (Call* const call : calls) {
-      const bool is_lease = call->lane == Lane::lease;
-      const std::size_t list_index = 2 * std::size_t{to_integer(call->device)} + (is_lease ? 1 : 0);
+      const std::size_t list_index = get_list_index(to_integer(call->device), call->lane);
       if (list_index >= idle_lists_.size()) {
         call->set_failed();
         continue;
@@ -94,7 +104,7 @@ class DeviceChannel final : public shard::Channel {
       DeviceConnection& connection =
           found != connections.end() ? **found : *connections.emplace_back(&acquire(list_index));
       call->transport_word = std::bit_cast<std::uint64_t>(&connection);
-      connection.stream.queue_message(is_lease ? MessageKind::lease : MessageKind::shard,
+      connection.stream.queue_message(kLaneKinds[to_integer(call->lane)],
                                       connection.first_tag + connection.calls.size(), call->request,
                                       call->payload);
       connection.calls.push_back(call);
@@ -114,26 +124,15 @@ class DeviceChannel final : public shard::Channel {
       if (call->is_pending() && std::ranges::count(connections, get_connection(*call)) == 0)
         connections.push_back(get_connection(*call));
     }
-    TimePoint now = get_system_runtime().get_time();
-    const TimePoint deadline = add_saturating(now, timeout);
-    boost::container::small_vector<pollfd, 32> requests;
-    while (!connections.empty()) {
-      requests.clear();
-      for (DeviceConnection* const connection : connections)
-        requests.push_back(connection->stream.get_poll_request());
-      wait_for_sockets({requests.data(), requests.size()}, deadline - now);
-      now = get_system_runtime().get_time();
-      for (std::size_t index = connections.size(); index-- > 0;) {
-        DeviceConnection& connection = *connections[index];
-        if (requests[index].revents != 0) exchange_messages(connection);
-        if (connection.stream.is_stalled(now)) connection.stream.abort_connection();
-        if (connection.pending_count != 0 && !connection.stream.has_failed()) continue;
-        if (connection.pending_count == 0) record_round_trip(connection, now);
-        release(connection);
-        connections.erase(connections.begin() + static_cast<std::ptrdiff_t>(index));
+    const TimePoint deadline = add_saturating(get_system_runtime().get_time(), timeout);
+    const auto block = [&] {
+      while (!receive_responses(connections, deadline - get_system_runtime().get_time()) &&
+             get_system_runtime().get_time() < deadline) {
       }
-      if (now >= deadline) return;
-    }
+    };
+    if (timeout < kMaxSpin || is_lease_thread()) return block();
+    thread_local SpinPolicy spin_policy(kMaxSpin);
+    spin_policy.wait([&] { return receive_responses(connections, {}); }, block);
   }
 
   void cancel(std::span<Call* const> calls) override {
@@ -153,7 +152,7 @@ class DeviceChannel final : public shard::Channel {
     if (is_closed_.exchange(true)) return;
     for (std::size_t device = 0; device < directory_->addresses.size(); ++device) {
       std::list<DeviceConnection>& spares = directory_->spare_connections[device];
-      if (std::vector<DeviceConnection*>& idle = idle_lists_[2 * device];
+      if (std::vector<DeviceConnection*>& idle = idle_lists_[get_list_index(device, Lane::words)];
           spares.empty() && !idle.empty()) {
         spares.splice(spares.end(), connections_, find_position(*idle.back()));
         idle.pop_back();
@@ -198,10 +197,31 @@ class DeviceChannel final : public shard::Channel {
 
   // Only the lease lane's requests are all small. The first one of a connection has a handshake.
   void record_round_trip(const DeviceConnection& connection, TimePoint now) {
-    if (connection.list_index % 2 == 0 || connection.first_tag == 0) return;
+    if (get_lane(connection.list_index) != Lane::lease || connection.first_tag == 0) return;
     const Duration duration = now - connection.start_time;
     shortest_round_trip_.store(std::min(shortest_round_trip_.load(), duration));
     pacer_.record_delay(duration - shortest_round_trip_.load());
+  }
+
+  // Waits for any of `connections`, and releases those whose calls have ended. Returns whether that
+  // leaves none.
+  bool receive_responses(ConnectionList& connections, Duration timeout) {
+    if (connections.empty()) return true;
+    boost::container::small_vector<pollfd, 32> requests;
+    for (DeviceConnection* const connection : connections)
+      requests.push_back(connection->stream.get_poll_request());
+    wait_for_sockets({requests.data(), requests.size()}, timeout);
+    const TimePoint now = get_system_runtime().get_time();
+    for (std::size_t index = connections.size(); index-- > 0;) {
+      DeviceConnection& connection = *connections[index];
+      if (requests[index].revents != 0) exchange_messages(connection);
+      if (connection.stream.is_stalled(now)) connection.stream.abort_connection();
+      if (connection.pending_count != 0 && !connection.stream.has_failed()) continue;
+      if (connection.pending_count == 0) record_round_trip(connection, now);
+      release(connection);
+      connections.erase(connections.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+    return connections.empty();
   }
 
   static void exchange_messages(DeviceConnection& connection) {
@@ -220,9 +240,10 @@ class DeviceChannel final : public shard::Channel {
     const std::scoped_lock lock(mutex_);
     std::vector<DeviceConnection*>& list = idle_lists_[list_index];
     if (list.empty()) {
-      if (list_index % 2 != 0 || is_closed_.load()) return nullptr;
+      if (get_lane(list_index) != Lane::words || is_closed_.load()) return nullptr;
       const std::scoped_lock spare_lock(directory_->mutex);
-      std::list<DeviceConnection>& spares = directory_->spare_connections[list_index / 2];
+      std::list<DeviceConnection>& spares =
+          directory_->spare_connections[list_index / kLaneKinds.size()];
       if (spares.empty()) return nullptr;
       connections_.splice(connections_.end(), spares, spares.begin());
       return &connections_.back();
@@ -244,8 +265,9 @@ class DeviceChannel final : public shard::Channel {
       release(*connection);
     }
     std::list<DeviceConnection> node;
-    DeviceConnection& connection = node.emplace_back(
-        *directory_->context, directory_->find_endpoint(list_index / 2), list_index);
+    DeviceConnection& connection =
+        node.emplace_back(*directory_->context,
+                          directory_->find_endpoint(list_index / kLaneKinds.size()), list_index);
     const std::scoped_lock lock(mutex_);
     connections_.splice(connections_.end(), node);
     return connection;
@@ -274,7 +296,7 @@ class DeviceChannel final : public shard::Channel {
   std::atomic<bool> is_closed_{false};
   Mutex mutex_;
   std::list<DeviceConnection> connections_;
-  // For each device, those of the other lanes and those of the lease lane.
+  // By `get_list_index`.
   std::vector<std::vector<DeviceConnection*>> idle_lists_;
 };
 

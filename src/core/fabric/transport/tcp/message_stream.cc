@@ -11,7 +11,9 @@
 namespace rackpool::tcp {
 namespace {
 
-constexpr std::size_t kReceiveBytes = std::size_t{64} << 10;
+constexpr std::size_t kReceiveBytes = std::size_t{128} << 10;
+// A part of at least this size is encrypted without a copy, into records of its own.
+constexpr std::size_t kMinUncopiedBytes = std::size_t{8} << 10;
 
 void disable_delay(int socket) {
   const int is_enabled = 1;
@@ -86,9 +88,17 @@ void MessageStream::queue_message(MessageKind kind, std::uint64_t tag, Bytes byt
   for (const Bytes part : payload) size += part.size();
   output_.append(
       shard::get_value_bytes(MessageHeader{kind, static_cast<std::uint32_t>(size), tag}));
-  output_.append(bytes);
-  for (const Bytes part : payload) output_.append(part);
+  queue_bytes(bytes);
+  for (const Bytes part : payload) queue_bytes(part);
   if (is_client_ && outstanding_count_++ == 0) progress_time_ = get_system_runtime().get_time();
+}
+
+void MessageStream::queue_bytes(Bytes bytes) {
+  if (bytes.size() < kMinUncopiedBytes || !tls_.is_established() || error_)
+    return output_.append(bytes);
+  tls_.encrypt_output(output_.get_bytes(), error_);
+  output_.consume(output_.get_size());
+  tls_.encrypt_output(bytes, error_);
 }
 
 void MessageStream::check_transfer(ssize_t result) {
@@ -134,7 +144,7 @@ std::optional<Message> MessageStream::take_message() {
   shard::WireReader reader(input_.get_bytes());
   const auto header = reader.read_value<MessageHeader>();
   if (reader.is_truncated()) return std::nullopt;
-  if (header.kind < MessageKind::shard || header.kind > MessageKind::control ||
+  if (header.kind < MessageKind::shard || header.kind > MessageKind::pages ||
       header.size > shard::kMaxMessageBytes) {
     error_ = asio::error::invalid_argument;
     return std::nullopt;

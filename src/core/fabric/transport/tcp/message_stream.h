@@ -18,6 +18,8 @@ enum class MessageKind : std::uint32_t {
   lease,
   // For the device's controller.
   control,
+  // As `shard`, but large, so that the device serves it apart from those.
+  pages,
 };
 
 struct MessageHeader {
@@ -54,7 +56,9 @@ class MessageStream {
   [[nodiscard]] Error describe_failure() const;
   // Whether the peer is overdue with its part of the connection's setup, or with a response.
   [[nodiscard]] bool is_stalled(TimePoint now) const;
-  [[nodiscard]] std::size_t get_unsent_bytes() const { return output_.get_size(); }
+  [[nodiscard]] std::size_t get_unsent_bytes() {
+    return output_.get_size() + tls_.get_output().get_size();
+  }
 
   // Queues one message of `bytes` and then each part of `payload`.
   void queue_message(MessageKind kind, std::uint64_t tag, Bytes bytes,
@@ -69,6 +73,7 @@ class MessageStream {
   void abort_connection();
 
  private:
+  void queue_bytes(Bytes bytes);
   [[nodiscard]] std::optional<Message> take_message();
   // Returns whether it has made progress.
   [[nodiscard]] bool receive_plaintext();

@@ -125,13 +125,14 @@ void TlsEngine::refill_output(ByteQueue& plaintext, SystemError& error) {
   // Equal parts, so that a response just above kPartBytes does not end in a tiny packet.
   const std::size_t part_count = std::max<std::size_t>(plaintext.get_size() / kPartBytes, 1);
   const std::size_t size = plaintext.get_size() / part_count;
-  const Bytes part = plaintext.get_bytes().first(size);
-  if (is_established_ && state_->encryptor.append_records(part, output_)) {
-    plaintext.consume(size);
-  } else {
-    needs_input_ = false;
-    classify_failure(error);
-  }
+  encrypt_output(plaintext.get_bytes().first(size), error);
+  plaintext.consume(size);
+}
+
+void TlsEngine::encrypt_output(Bytes plaintext, SystemError& error) {
+  if (is_established_ && state_->encryptor.append_records(plaintext, output_)) return;
+  needs_input_ = false;
+  classify_failure(error);
 }
 
 }  // namespace rackpool::tcp

@@ -24,6 +24,8 @@ class TlsEngine {
   void continue_handshake(SystemError& error);
   // Returns how many bytes of `plaintext` it filled, which is 0 if it needs more input.
   [[nodiscard]] std::size_t decrypt_input(MutableBytes plaintext, SystemError& error);
+  // Appends `plaintext` to the output.
+  void encrypt_output(Bytes plaintext, SystemError& error);
   // If the output is empty, moves the next part of `plaintext` into it.
   void refill_output(ByteQueue& plaintext, SystemError& error);
 
