@@ -153,7 +153,7 @@ class ShardClient::Exchange {
     if (!is_at_tail || RACKPOOL_MUTANT(skip_term_check)) return;
     request.term_check_header = {RequestType::read_lines, 0,          header.shard,
                                  header.pool_id,          chain.term, issuer_};
-    prepare_call(request.term_check, chain.head.device, std::min(lane_, Lane::words),
+    prepare_call(request.term_check, chain.head.device, lane_,
                  get_value_bytes(request.term_check_header));
   }
 
