@@ -219,6 +219,20 @@ TEST_F(IndexDamageTest, MissInABucketThatWasFullLoadsNoObject) {
     ASSERT_EQ(get_answer(session, {"other", std::to_string(index)}), "not_found");
 }
 
+// A lookup first loads only as much of a large block as its own key needs.
+TEST_F(IndexDamageTest, LargeValueOfALongerKeyIsNoDamage) {
+  format_pool(8, {.fingerprint_bits = 1});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const std::string long_name(kMaxKeyBytes, 'k');
+  const std::string value(100'000, 'v');
+  ASSERT_THAT(session.put({"t", long_name}, to_bytes(value)), IsOk());
+  EXPECT_EQ(get_answer(session, {"t", "k"}), "not_found");
+  ASSERT_THAT(session.put({"t", "k"}, to_bytes(value)), IsOk());
+  EXPECT_EQ(get_answer(session, {"t", "k"}), value.substr(0, 100));
+  EXPECT_EQ(get_answer(session, {"t", long_name}), value.substr(0, 100));
+}
+
 // With two buckets and one fingerprint, the index cannot tell any two keys apart.
 class DestroyedHeaderTest : public IndexDamageTest {
  protected:

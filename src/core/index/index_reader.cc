@@ -74,8 +74,9 @@ void IndexReader::describe_failures() {
   }
 }
 
-[[gnu::always_inline]] inline std::size_t IndexReader::get_load_bytes(
-    const Batch& batch, const Candidate& candidate) const {
+[[gnu::always_inline]] inline std::size_t IndexReader::get_load_bytes(const Batch& batch,
+                                                                      const Candidate& candidate,
+                                                                      bool assumes_key) const {
   const std::size_t block_bytes = candidate.slot.get_block_bytes();
   const PoolOffset offset = candidate.slot.get_offset();
   if (offset < layout_.data_begin || offset + block_bytes > layout_.data_end) [[unlikely]] {
@@ -89,7 +90,12 @@ void IndexReader::describe_failures() {
       block_bytes * batch.lookups.size() <=
           std::min(kMaxWholeBlockBytes, port_.get_round_trip_bytes()) &&
       batch.lookups[candidate.lookup_index].output.size() >= block_bytes / 2;
-  return is_loaded_whole ? block_bytes : kMaxPrefixBytes;
+  if (is_loaded_whole) return block_bytes;
+  if (!assumes_key) return kMaxPrefixBytes;
+  const Key& key = batch.lookups[candidate.lookup_index].key;
+  return std::min(kMaxPrefixBytes,
+                  round_up(sizeof(ObjectHeader) + kWordBytes + key.tenant.size() + key.name.size(),
+                           kLineBytes));
 }
 
 // The invalidation follows the load of the slot: a line that was filled any earlier may be left
@@ -203,9 +209,12 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
     }
     if (slot.get_tag() != probe.tag) continue;
     Bytes object = loaded_object;
-    if (slot.get_word() != loaded.slot.get_word()) {
+    // The prefix was loaded for this lookup's key, and may belong to a longer one.
+    const bool is_truncated = !object.empty() && !is_small(slot) &&
+                              ObjectHeader::get_view(object.data()).get_key_end() > object.size();
+    if (slot.get_word() != loaded.slot.get_word() || is_truncated) {
       const Candidate candidate{slot, loaded.lookup_index, stamps_.make_stamp(slot, batch.epoch)};
-      buffer.resize(get_load_bytes(batch, candidate));
+      buffer.resize(get_load_bytes(batch, candidate, /*assumes_key=*/false));
       object = buffer;
       if (!buffer.empty()) {
         port_.load_batch({{CachedLoad{slot.get_offset(), buffer, plan_invalidation(candidate)}}});
@@ -384,7 +393,7 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
   MutableBytes space = objects_;
   for (std::size_t index = 0; index < candidate_count;) {
     Candidate& candidate = candidates[index];
-    const std::size_t size = get_load_bytes(batch, candidate);
+    const std::size_t size = get_load_bytes(batch, candidate, /*assumes_key=*/true);
     if (size - 1 < space.size()) [[likely]] {
       loads[index++] = {candidate.slot.get_offset(), space.first(size),
                         plan_invalidation(candidate)};

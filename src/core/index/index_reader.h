@@ -150,8 +150,10 @@ class IndexReader {
   // Fills `loads_` for the candidates that are in bounds, removes the others, and returns the
   // count.
   std::size_t plan_loads(const Batch& batch, std::size_t candidate_count);
-  // How much of the block the second round trip loads. Zero if the slot is out of bounds.
-  [[nodiscard]] std::size_t get_load_bytes(const Batch& batch, const Candidate& candidate) const;
+  // How much of the block the second round trip loads. Zero if the slot is out of bounds. If it
+  // `assumes_key`, a prefix is only long enough for the lookup's own key.
+  [[nodiscard]] std::size_t get_load_bytes(const Batch& batch, const Candidate& candidate,
+                                           bool assumes_key) const;
   // Returns whether the candidate's block must be invalidated before its load.
   [[nodiscard]] bool plan_invalidation(const Candidate& candidate) const;
   // Sets the lookup's result from the loaded `object`. Returns whether it is the lookup's key.

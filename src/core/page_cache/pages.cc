@@ -1,7 +1,6 @@
 // The single-page operations.
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
-#include <set>
 
 #include "core/base/errors.h"
 #include "core/node/access.h"
@@ -100,44 +99,48 @@ Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, D
   return protect_pages(session, keys, duration, std::nullopt);
 }
 
-// Calls `update_segment` once for each segment of the present pages, and returns their number.
+// Passes each segment of the present pages to `update_segments` once, and returns their number.
 static Result<std::size_t> update_page_segments(
     Session& session, std::span<const Key> keys,
-    const std::function<void(PageUsage&, SegmentId)>& update_segment) {
-  constexpr std::size_t kBatchSize = 64;
+    const std::function<void(PageUsage&, std::span<const SegmentId>)>& update_segments) {
   detail::SessionState& state = Access::get_state(session);
   RACKPOOL_TRY(state.check_process());
   Member& member = state.get_member();
-  std::set<SegmentId> segments;
+  const std::size_t batch_size = member.port.has_network_latency() ? 512 : 64;
+  std::vector<SegmentId> segments;
   std::size_t present_count = 0;
-  std::array<Lookup, kBatchSize> lookups;
-  std::array<FoundObject, kBatchSize> found;
-  for (std::size_t first = 0; first < keys.size(); first += kBatchSize) {
-    const std::size_t count = std::min(kBatchSize, keys.size() - first);
+  std::vector<Lookup> lookups(std::min(batch_size, keys.size()));
+  std::vector<FoundObject> found(lookups.size());
+  for (std::size_t first = 0; first < keys.size(); first += batch_size) {
+    const std::size_t count = std::min(batch_size, keys.size() - first);
     for (std::size_t index = 0; index < count; ++index) lookups[index].key = keys[first + index];
     RACKPOOL_TRY(state.look_up(ObjectKind::page, std::span(lookups).first(count), found));
     for (std::size_t index = 0; index < count; ++index) {
       if (!lookups[index].result) continue;
       ++present_count;
-      segments.insert(member.layout.get_segment_id(found[index].slot.get_offset()));
+      segments.push_back(member.layout.get_segment_id(found[index].slot.get_offset()));
     }
   }
-  for (const SegmentId segment : segments) {
-    update_segment(member.page_usage, segment);
+  std::ranges::sort(segments);
+  segments.erase(std::ranges::unique(segments).begin(), segments.end());
+  for (std::span rest(segments); !rest.empty();) {
+    const std::span batch = rest.first(std::min(batch_size, rest.size()));
+    update_segments(member.page_usage, batch);
+    rest = rest.subspan(batch.size());
   }
   return present_count;
 }
 
 Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, Duration duration,
                                   std::optional<Duration> use_age) {
-  return update_page_segments(session, keys, [&](PageUsage& usage, SegmentId segment) {
-    usage.protect_segment(segment, duration, use_age);
+  return update_page_segments(session, keys, [&](PageUsage& usage, auto segments) {
+    usage.protect_segments(segments, duration, use_age);
   });
 }
 
 Result<std::size_t> retain_pages(Session& session, std::span<const Key> keys, Duration duration) {
-  return update_page_segments(session, keys, [&](PageUsage& usage, SegmentId segment) {
-    usage.retain_segment(segment, duration);
+  return update_page_segments(session, keys, [&](PageUsage& usage, auto segments) {
+    usage.retain_segments(segments, duration);
   });
 }
 

@@ -48,6 +48,31 @@ void PageUsage::update_word(PoolOffset offset, std::uint64_t word, Update update
   }
 }
 
+template <typename Update>
+void PageUsage::update_words(std::span<const SegmentId> segments, std::size_t word_index,
+                             Update update) {
+  if (segments.empty() || port_.get_shard_loss() != nullptr) return;
+  const auto get_offset = [&](SegmentId segment) {
+    return layout_.get_usage_offset(segment) + word_index * kWordBytes;
+  };
+  ArenaVector<PoolOffset> lines;
+  for (const SegmentId segment : segments)
+    lines.push_back(PoolOffset{to_integer(get_offset(segment)) / kLineBytes * kLineBytes});
+  ArenaVector<std::uint64_t> words(lines.size() * kWordsPerLine);
+  port_.load_word_lines(lines, words);
+  ArenaVector<WordOperation> changes;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    const PoolOffset offset = get_offset(segments[index]);
+    const std::uint64_t word = words[index * kWordsPerLine + (offset - lines[index]) / kWordBytes];
+    if (const std::uint64_t next = update(word); next != word)
+      changes.push_back({WordOperation::Kind::compare_exchange, offset, next, word});
+  }
+  if (!changes.empty()) port_.execute_unordered(changes);
+  for (const WordOperation& change : changes) {
+    if (change.result != change.expected) update_word(change.offset, change.result, update);
+  }
+}
+
 void PageUsage::initialize_segment(SegmentId segment, std::uint64_t page_segment_count) {
   page_segment_count_.store(page_segment_count, std::memory_order_relaxed);
   const PoolOffset offset = layout_.get_usage_offset(segment);
@@ -99,34 +124,19 @@ bool PageUsage::is_reload(std::uint64_t previous_entry, std::uint64_t entry) con
 
 void PageUsage::report_hits(std::span<const SegmentId> segments) {
   const std::uint64_t epoch = get_epoch();
-  ArenaVector<WordOperation> changes;
-  ArenaVector<PoolOffset> lines;
+  ArenaVector<SegmentId> due_segments;
   for (const SegmentId segment : segments) {
     const std::uint64_t report = (epoch / correlation_epochs_ + 1) << 24 | to_integer(segment);
     std::atomic<std::uint64_t>& last_report = reports_[to_integer(segment) % reports_.size()];
     if (last_report.load(std::memory_order_relaxed) == report) continue;
     last_report.store(report, std::memory_order_relaxed);
-    changes.push_back({.offset = layout_.get_usage_offset(segment)});
-    lines.push_back(PoolOffset{to_integer(changes.back().offset) / kLineBytes * kLineBytes});
+    due_segments.push_back(segment);
   }
-  if (changes.empty() || port_.get_shard_loss() != nullptr) return;
-  const auto record_hit = [&](std::uint64_t word) {
+  update_words(due_segments, 0, [&](std::uint64_t word) {
     const std::uint64_t interval =
         (word & kReusedBit) != 0 ? refresh_interval_epochs_ : correlation_epochs_;
     return epoch < get_use_epoch(word) + interval ? word : (word & kMarkedBit) | kReusedBit | epoch;
-  };
-  ArenaVector<std::uint64_t> words(lines.size() * kWordsPerLine);
-  port_.load_word_lines(lines, words);
-  for (std::size_t index = 0; index < changes.size(); ++index) {
-    const PoolOffset offset = changes[index].offset;
-    const std::uint64_t word = words[index * kWordsPerLine + (offset - lines[index]) / kWordBytes];
-    changes[index] = {WordOperation::Kind::compare_exchange, offset, record_hit(word), word};
-  }
-  std::erase_if(changes, [](const auto& change) { return change.operand == change.expected; });
-  if (!changes.empty()) port_.execute_unordered(changes);
-  for (const WordOperation& change : changes) {
-    if (change.result != change.expected) update_word(change.offset, change.result, record_hit);
-  }
+  });
 }
 
 void PageUsage::record_first_pass(std::uint64_t position_hash) {
@@ -141,19 +151,18 @@ bool PageUsage::take_first_pass(std::uint64_t position_hash) {
   return true;
 }
 
-void PageUsage::protect_segment(SegmentId segment, Duration duration,
-                                std::optional<Duration> use_age) {
+void PageUsage::protect_segments(std::span<const SegmentId> segments, Duration duration,
+                                 std::optional<Duration> use_age) {
   const std::uint64_t tick_count =
       std::max(duration, Duration{}) / layout_.parameters.tick_interval;
-  const PoolOffset offset = layout_.get_usage_offset(segment);
   const std::uint64_t epoch = get_epoch();
   const std::uint64_t end_epoch = std::min(epoch + tick_count, kEpochMask);
-  update_word(offset + kWordBytes, [epoch, end_epoch](std::uint64_t word) {
+  update_words(segments, 1, [epoch, end_epoch](std::uint64_t word) {
     if (decode_retention(word) > epoch) return word;
     return encode_protection(std::max(decode_protection(word), end_epoch));
   });
   if (!use_age) return;
-  update_word(offset, [&](std::uint64_t word) {
+  update_words(segments, 0, [&](std::uint64_t word) {
     // Marking a new segment as reused would rank it at its last insert instead of at `use_age`.
     // For an unmarked segment, choose_coldest adds kUnusedSegmentAge to the stored age.
     const bool is_reused = (word & kReusedBit) != 0 || *use_age < kUnusedSegmentAge;
@@ -165,11 +174,11 @@ void PageUsage::protect_segment(SegmentId segment, Duration duration,
   });
 }
 
-void PageUsage::retain_segment(SegmentId segment, Duration duration) {
+void PageUsage::retain_segments(std::span<const SegmentId> segments, Duration duration) {
   const Epoch end_epoch{
       std::min(get_epoch() + duration / layout_.parameters.tick_interval, kEpochMask)};
-  update_word(layout_.get_usage_offset(segment) + kWordBytes,
-              [end_epoch](std::uint64_t) { return encode_lease(kRetentionCheck, end_epoch); });
+  update_words(segments, 1,
+               [end_epoch](std::uint64_t) { return encode_lease(kRetentionCheck, end_epoch); });
 }
 
 bool PageUsage::is_retained(const SegmentState& state) const {

@@ -30,18 +30,18 @@ class PageUsage {
   void initialize_segment(SegmentId segment, std::uint64_t page_segment_count);
   // A page with this key hash is about to be published in `block`.
   void report_insert(PoolRange block, std::uint64_t key_hash);
-  // Loads each usage word at most once per correlation period, and changes it less often. Without
-  // contention, that takes at most two round trips.
+  // Loads each usage word at most once per correlation period, and changes it less often.
   void report_hits(std::span<const SegmentId> segments);
   // A lossy set of the positions at which a reader may continue its first pass over loaded bytes.
   void record_first_pass(std::uint64_t position_hash);
   // Removes the position, and returns whether it was in the set.
   [[nodiscard]] bool take_first_pass(std::uint64_t position_hash);
-  // With `use_age`, also ranks the segment as used at most that long ago. A `use_age` below
-  // kUnusedSegmentAge marks it as reused.
-  void protect_segment(SegmentId segment, Duration duration, std::optional<Duration> use_age = {});
-  // Until `duration` has passed, the segment ranks above all that are not retained.
-  void retain_segment(SegmentId segment, Duration duration);
+  // With `use_age`, also ranks the segments as used at most that long ago. A `use_age` below
+  // kUnusedSegmentAge marks them as reused.
+  void protect_segments(std::span<const SegmentId> segments, Duration duration,
+                        std::optional<Duration> use_age = {});
+  // Until `duration` has passed, the segments rank above all that are not retained.
+  void retain_segments(std::span<const SegmentId> segments, Duration duration);
   [[nodiscard]] bool is_retained(const SegmentState& state) const;
   void mark_segment(SegmentId segment);
 
@@ -64,6 +64,10 @@ class PageUsage {
   void update_word(PoolOffset offset, Update update) {
     update_word(offset, port_.load_word(offset), update);
   }
+  // The same for usage word `word_index` of each of `segments`, in two round trips without
+  // contention.
+  template <typename Update>
+  void update_words(std::span<const SegmentId> segments, std::size_t word_index, Update update);
 
   Port& port_;
   const Layout& layout_;
