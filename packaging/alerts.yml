@@ -38,7 +38,9 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Values, which are never evicted, fill more than 80% of the pool"
+          summary: >-
+            Values, which are never evicted, fill more than 80% of the pool; grow it with
+            rackpool resize --pool-size
       - alert: RackPoolIndexNearCapacity
         expr: >-
           max by (job) (sum without (kind) (rackpool_pool_index_entries)
@@ -46,7 +48,9 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Values and pages fill more than 80% of the index"
+          summary: >-
+            Values and pages fill more than 80% of the index; grow it with
+            rackpool resize --index-capacity
       - alert: RackPoolTenantNearQuota
         expr: max by (job) (rackpool_pool_max_quota_usage_ratio) > 0.9
         for: 5m
@@ -63,7 +67,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "The images in use do not fit in the pool"
+          summary: "The images in use do not fit in the pool; grow it with rackpool resize --pool-size"
       - alert: RackPoolPullsFailing
         expr: >-
           sum by (job) (rate(rackpool_image_pull_failures_total[10m]))

@@ -214,7 +214,7 @@ TEST_F(IndexDamageTest, MissInABucketThatWasFullLoadsNoObject) {
     std::ignore = session.put({"t", std::to_string(index)}, {});
   ASSERT_THAT(session.erase({"t", "0"}), IsOk());
   // A miss that loaded any object would report it as damaged.
-  punch_hole(layout_.data_begin, layout_.data_end - layout_.data_begin);
+  punch_hole(layout_.data_begin, layout_.get_data_bytes());
   for (int index = 0; index < 100; ++index)
     ASSERT_EQ(get_answer(session, {"other", std::to_string(index)}), "not_found");
 }

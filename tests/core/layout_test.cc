@@ -35,14 +35,9 @@ auto list_offsets(const Layout& layout) {
 TEST(LayoutTest, SixteenTimesTheNodesAndSegmentsChangeNoOffset) {
   const Layout layout =
       plan_layout({.pool_bytes = std::uint64_t{1} << 30, .node_count = 32, .is_native = true});
-  Geometry geometry = layout.geometry;
-  PoolParameters parameters = layout.parameters;
-  parameters.node_count += geometry.spare_port_count;
-  parameters.pin_plane_count = parameters.node_count / kNodesPerPinPlane;
-  std::memcpy(geometry.parameters.data(), &parameters, sizeof parameters);
-  geometry.port_count += std::exchange(geometry.spare_port_count, 0);
-  geometry.segment_count += std::exchange(geometry.spare_segment_count, 0);
-  const Layout grown = get_or_throw(Layout::parse(geometry));
+  const Layout grown = get_or_throw(
+      Layout::parse(layout.geometry.with_segment_count(layout.geometry.get_segment_capacity())));
+  grown.adopt_size_word(SizeWord::node_count, encode_size_word(SizeWord::node_count, 16 * 32));
   EXPECT_EQ(grown.get_options().node_count, 16 * 32);
   EXPECT_EQ(grown.get_options().pool_bytes, std::uint64_t{16} << 30);
   EXPECT_EQ(list_offsets(grown), list_offsets(layout));
@@ -51,7 +46,7 @@ TEST(LayoutTest, SixteenTimesTheNodesAndSegmentsChangeNoOffset) {
 TEST(LayoutTest, SpareEntriesEndAtTheLimitsOfTheFormat) {
   const Geometry geometry =
       plan_layout({.pool_bytes = std::uint64_t{4} << 40, .node_count = 1000}).geometry;
-  EXPECT_EQ(geometry.get_port_capacity(), kMaxNodeCount);
+  EXPECT_EQ(geometry.port_count, kMaxNodeCount);
   EXPECT_EQ(geometry.get_segment_capacity() * geometry.get_segment_bytes(), std::uint64_t{8} << 40);
 }
 

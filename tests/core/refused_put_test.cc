@@ -17,7 +17,7 @@ class RefusedPutTest : public RackFixture {
   int count_objects(std::string_view value) {
     const PoolFile file = get_or_throw(PoolFile::open(directory_ / "pool"));
     const Layout layout = get_or_throw(Layout::parse(file.get_geometry()));
-    std::vector<std::byte> bytes(layout.data_end - layout.data_begin);
+    std::vector<std::byte> bytes(layout.get_data_bytes());
     get_or_throw(
         file.read_bytes(PoolFileLayout(layout.geometry).get_position(layout.data_begin), bytes));
     int count = 0;

@@ -209,8 +209,7 @@ TEST_F(InterleavingTest, FencedWriteSaysWhetherItMayHaveTakenEffect) {
   // The number of other steps depends on the heap's state, so counting those could skip a commit.
   step_filter_ = [layout =
                       detail::Access::get_member(*node_)->layout](const WordOperation& operation) {
-    const std::uint64_t table_bytes =
-        layout.geometry.port_count * kTransactionsPerPort * kTransactionBytes;
+    const std::uint64_t table_bytes = layout.get_transaction_count() * kTransactionBytes;
     return operation.is_atomic() &&
            (operation.offset - layout.index.offset < layout.index.bucket_count * kLineBytes ||
             operation.offset - layout.transactions < table_bytes);

@@ -205,6 +205,9 @@ int run_program(int argument_count, char** argument_values) {
                "Fail unless every checker's cases occurred");
   app.add_flag("--print-cases", arguments.prints_cases, "Print how often each case occurred");
   CLI11_PARSE(app, argument_count, argument_values);
+  if (std::ranges::count(arguments.features, "resize") != 0 &&
+      arguments.first_seed % kFirstGrowthSeed < kFirstResizeSeed)
+    arguments.first_seed += kFirstResizeSeed;
   if (std::ranges::count(arguments.features, "mapped_devices") != 0 &&
       arguments.first_seed < kFirstShardedSeed)
     arguments.first_seed += kFirstMappedSeed;

@@ -3,6 +3,7 @@
 #include "simulator/rack/device_faults.h"
 #include "simulator/rack/fault_injector.h"
 #include "simulator/rack/healthy_phase.h"
+#include "simulator/rack/resize.h"
 #include "simulator/rack/workload.h"
 
 namespace rackpool::simulation {
@@ -36,11 +37,13 @@ RunResult run_random_rack(const Configuration& configuration, std::ostream* trac
           run_workload(world, node, [&] { return has_ended() || process.is_leaving; });
         });
       }
+      if (configuration.has_resize()) start_resize_command(world, started_rack, process);
       if (!configuration.has_growth) return;
       started_rack.start_application_task(process, "grower", [&](Node& node) {
         run_growth(world, node, [&] { return has_ended() || process.is_leaving; });
       });
     });
+    if (configuration.has_resize()) start_storage_growth(world);
     for (std::uint32_t id = 0; id < rack.get_node_count(); ++id) rack.start_node(NodeId{id});
     FaultInjector faults(world, rack);
     faults.start_random_faults();
@@ -50,6 +53,8 @@ RunResult run_random_rack(const Configuration& configuration, std::ostream* trac
     world.policy.stop_preemptions();
     if (device_faults) device_faults->wait_for_healing();
     faults.wait_for_healing();
+    world.wait_until([&] { return has_final_size(world); }, "liveness",
+                     [] { return "the pool has not grown to its final size"; });
     rack.wait_for_application_tasks();
     run_healthy_phase(world, rack);
     if (world.devices) world.devices->check_replicas();

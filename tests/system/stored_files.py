@@ -77,10 +77,9 @@ class PoolPositions:
 
     def __init__(self, path):
         with path.open("rb") as file:
-            (self.port_count, self.segment_count, segment_shift, control_bytes, spare_port_count,
-             spare_segment_count) = struct.unpack("<24x4Q200x2Q", file.read(272))
-        port_capacity = self.port_count + spare_port_count
-        control_offset = (port_capacity * (64 + 256)
+            (self.port_count, self.segment_count, segment_shift, control_bytes,
+             spare_segment_count) = struct.unpack("<24x4Q208xQ", file.read(272))
+        control_offset = (self.port_count * (64 + 256)
                           + round_up((self.segment_count + spare_segment_count) * 8, 64))
         self.segments = path.stat().st_size - PAGE_BYTES - (self.segment_count << segment_shift)
         self.port_words = self.segments - round_up(control_offset + control_bytes,

@@ -23,7 +23,7 @@ def test_a_tcp_node_works_during_exit(make_rack, tmp_path):
 def test_the_cut_of_an_application_can_be_healed(make_rack):
     rack = make_rack(nodes=1)
     with Ledger(rack):
-        rack.inject_fault("cut", 1)
+        rack.inject_fault("cut", rack.get_status()["nodes"][1]["id"])
         wait_until(lambda: len(rack.get_status()["nodes"]) == 1)
         rack.run_command("fault", "heal", "--all")
         wait_until(lambda: [node["state"] for node in rack.get_status()["nodes"]] == ["live"] * 2)

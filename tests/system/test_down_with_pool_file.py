@@ -72,13 +72,14 @@ def test_down_fences_an_application_whose_file_was_moved_during_a_long_lease(cre
     with closing(Application(BUILD_DIRECTORY / "lib/librackpool.so", rack)) as application:
         assert [application.call("join"), application.call("open_session")] == ["ok", "ok"]
         assert application.call("get", "key") == "old"
+        application_id = rack.get_status()["nodes"][1]["id"]
         application.process.send_signal(signal.SIGSTOP)
         rack.run_command("leave", node=0)
-        assert is_port_attached(pool_file, 1)
+        assert is_port_attached(pool_file, application_id)
         pool_file.rename(tmp_path / "moved")
         rack.run_command("down", reap_timeout=0)
         # Without this check, the result would depend on which thread resumes first.
-        assert not is_port_attached(tmp_path / "moved", 1)
+        assert not is_port_attached(tmp_path / "moved", application_id)
         start_rack(rack, "file", pool_file).put_value("key", b"new")
         application.send_request("get", "key")
         application.process.send_signal(signal.SIGCONT)

@@ -159,7 +159,7 @@ def test_new_application_inherits_no_delay(make_rack, transport):
     rack.put_value("key", b"value")
     with rack.spawn_command("import", "-") as application:
         wait_until(lambda: len(rack.get_status()["nodes"]) == 2)
-        rack.inject_fault("delay", 1, by="10s")
+        rack.inject_fault("delay", rack.get_status()["nodes"][1]["id"], by="10s")
         application.kill()
     wait_until(lambda: len(rack.get_status()["nodes"]) == 1)
     assert b"key" in rack.run_command("list").stdout

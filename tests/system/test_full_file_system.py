@@ -45,7 +45,7 @@ def test_pool_in_memory_is_refused_if_it_cannot_be_populated(create_rack):
 @needs_root
 @pytest.mark.parametrize("transport", ["file", "tcp", "native"])
 def test_full_tmpfs_fails_no_put_and_fences_no_node(file_system, make_rack, transport):
-    rack = make_rack(2, "48MiB", None, pool_file=file_system / "pool", transport=transport)
+    rack = make_rack(2, "40MiB", None, pool_file=file_system / "pool", transport=transport)
     incarnations = [rack.get_node_status(node)["incarnation"] for node in range(2)]
     fill_file_system(file_system / "filler")
     values = {f"key-{seed}": random.Random(seed).randbytes(MIB) for seed in range(12)}

@@ -94,8 +94,8 @@ def test_call_does_not_wait_for_an_optional_connection(tcp_rack):
 
 def test_heal_accepts_an_application_that_a_cut_has_fenced(rack, start_client):
     assert start_client(rack, "stay_joined").read_line() == "joined"
-    rack.inject_fault("cut", 1)
+    application_id = rack.get_status()["nodes"][1]["id"]
+    rack.inject_fault("cut", application_id)
     wait_until(lambda: len(rack.get_status()["nodes"]) == 1)
-    rack.inject_fault("heal", 1)
-    wait_until(lambda: len(rack.get_status()["nodes"]) == 2)
-    rack.wait_for_state(1, "live")
+    rack.inject_fault("heal", application_id)
+    wait_until(lambda: [node["state"] for node in rack.get_status()["nodes"]] == ["live"] * 2)

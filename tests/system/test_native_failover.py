@@ -16,9 +16,9 @@ from image_builder import build_image
 from rack_driver import EXIT_OTHER, EXIT_USAGE, is_running, needs_root, wait_until
 from test_health import fetch_page
 
-# Positions in a pool file with 27 to 53 node ids; see native_layout.h.
-HOST_RECORDS, HOST_RECORD_BYTES = 0x629000, 256
-DEPARTURES, HAS_LEFT_BIT, FENCE_TARGET_OFFSET = 0x625000, 1 << 36, 128
+# Positions in a pool file with 54 to 80 ports; see native_layout.h.
+HOST_RECORDS, HOST_RECORD_BYTES = 0x829000, 256
+DEPARTURES, HAS_LEFT_BIT, FENCE_TARGET_OFFSET = 0x825000, 1 << 36, 128
 HOST_REQUESTS, HOST_REQUEST_COUNT, RELEASE_KIND = 0x200000, 8, 1
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_O_TRACEEXIT = 17, 0x4206, 0x40

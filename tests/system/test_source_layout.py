@@ -71,6 +71,7 @@ def test_only_the_core_can_reach_pool_memory():
                  "core/page_cache/page_pins.h", "core/page_cache/alias_flusher.h",
                  "core/pool/stored_pool.h", "core/pool/attached_nodes.h",
                  "core/pool/conversion_source.h",
+                 "core/node/node_ids.h", "core/node/pool_resize.h",
                  "core/node/scan_amender.h", "core/node/tenant_quotas.h",
                  "core/fabric/transport/tcp/byte_queue.h"}
     layers = read_layers()
@@ -93,7 +94,8 @@ def test_the_protocol_knows_only_the_fabric_interface():
     protocol = [SOURCE / layer
                 for layer in layers[layers.index("core/fabric") + 1:layers.index("core/c_api")]
                 if layer != "core/pool"]
-    interface = {f"core/fabric/{name}.h" for name in ("port", "link", "geometry", "operations")}
+    interface = {f"core/fabric/{name}.h"
+                 for name in ("port", "link", "geometry", "operations", "size_words")}
     back_end_name = re.compile(r"is_remote|is_native|Pacer|queueing|loss_flag|get_link|"
                                r"direct_(access|loads)|\bDevice\b|\b(tcp|native)::")
     # These create or describe a pool.

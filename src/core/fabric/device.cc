@@ -4,6 +4,8 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/line_copy.h"
+#include "core/fabric/memory_model.h"
+#include "core/fabric/size_words.h"
 
 namespace rackpool {
 
@@ -12,8 +14,18 @@ Device::Device(std::byte* memory, const Geometry& geometry)
       control_begin_(geometry.get_control_offset()),
       control_end_(control_begin_ + geometry.control_bytes),
       segments_begin_(geometry.get_segment_offset(SegmentId{0})),
-      end_(geometry.get_end_offset()),
+      end_(to_integer(geometry.get_end_offset())),
       geometry_(geometry) {}
+
+PoolOffset Device::load_end_offset() const {
+  if (geometry_.size_words != PoolOffset{}) {
+    const PoolOffset offset = get_size_word_offset(geometry_, SizeWord::segment_count);
+    MemoryModel(geometry_).invalidate_range(get_address(offset), kWordBytes);
+    if (const auto count = decode_segment_count(geometry_, get_word(offset).load()))
+      end_.raise_to(to_integer(geometry_.get_segment_offset(SegmentId{*count})));
+  }
+  return PoolOffset{end_.get_value()};
+}
 
 tl::unexpected<Error> make_port_conflict_error(NodeId node_id) {
   return make_error(ErrorCode::conflict,

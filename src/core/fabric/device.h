@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <optional>
 
+#include "core/base/monotonic_count.h"
 #include "core/fabric/geometry.h"
 #include "core/fabric/operations.h"
 #include "rackpool/result.h"
@@ -46,8 +47,8 @@ inline void order_stores() {
 // operation, or Incarnation::none for an inspection link, which only reads.
 class Device {
  public:
-  // `memory` is 8-byte aligned, has `geometry.get_end_offset()` bytes and was zero-filled when the
-  // pool was created.
+  // `memory` is 8-byte aligned, covers as much of the address space as the pool has grown to, and
+  // was zero-filled when the pool was created.
   Device(std::byte* memory, const Geometry& geometry);
 
   [[nodiscard]] const Geometry& get_geometry() const { return geometry_; }
@@ -90,7 +91,7 @@ class Device {
         static_cast<std::uint32_t>((offset - segments_begin_) >> geometry_.segment_shift)};
   }
   [[nodiscard]] bool is_word(PoolOffset offset) const {
-    return offset < end_ && to_integer(offset) % kWordBytes == 0;
+    return is_in_pool(offset, kWordBytes) && to_integer(offset) % kWordBytes == 0;
   }
   [[nodiscard]] bool is_control_word(PoolOffset offset) const {
     return offset >= control_begin_ && offset < control_end_ &&
@@ -100,18 +101,27 @@ class Device {
     const PoolOffset first = geometry_.get_permission_offset(SegmentId{0});
     return operation.kind == WordOperation::Kind::compare_exchange && is_word(operation.offset) &&
            operation.offset >= first &&
-           operation.offset - first < geometry_.segment_count * kWordBytes;
+           operation.offset - first < geometry_.get_segment_capacity() * kWordBytes &&
+           is_word(segments_begin_ +
+                   ((operation.offset - first) / kWordBytes << geometry_.segment_shift));
   }
   [[nodiscard]] bool is_line_range(PoolOffset offset, std::uint64_t size) const {
-    return is_range_below(offset, size, end_) && (to_integer(offset) | size) % kLineBytes == 0;
+    return is_in_pool(offset, size) && (to_integer(offset) | size) % kLineBytes == 0;
   }
 
  private:
+  [[nodiscard]] bool is_in_pool(PoolOffset offset, std::uint64_t size) const {
+    return is_range_below(offset, size, PoolOffset{end_.get_value()}) ||
+           is_range_below(offset, size, load_end_offset());
+  }
+  // Adopts any growth of the pool.
+  [[nodiscard, gnu::cold]] PoolOffset load_end_offset() const;
+
   std::byte* memory_;
   PoolOffset control_begin_;
   PoolOffset control_end_;
   PoolOffset segments_begin_;
-  PoolOffset end_;
+  MonotonicCount end_;
   Geometry geometry_;
 };
 

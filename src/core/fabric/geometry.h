@@ -156,11 +156,12 @@ struct WordFill {
   return to_integer(offset) / kWordBytes % (1 << 20) << 17;
 }
 
-// Fixed when the pool is created, and stored in its header.
+// Stored in the pool's header. Only `segment_count` can change, by taking spare segments.
 struct Geometry {
   // Random and non-zero.
   std::uint64_t pool_id = 0;
   std::uint64_t port_count = 0;
+  // As of the time when the pool was opened. Layout has the current count.
   std::uint64_t segment_count = 0;
   // log2 of the segment size.
   std::uint64_t segment_shift = 0;
@@ -171,24 +172,31 @@ struct Geometry {
   std::array<std::uint64_t, 23> parameters{};
   // 1 if the pool is for the native back end, and 0 if it is for those that simulate the cache.
   std::uint64_t is_native = 0;
-  // Each table in the address space has this many unused entries after those of the existing ports
-  // and segments, so that no offset changes when either count grows. Nothing accesses them.
-  std::uint64_t spare_port_count = 0;
+  // The line of size_words.h among the control words, or 0 if the pool cannot grow.
+  PoolOffset size_words{};
+  // Each table in the address space has this many unused entries after those of the existing
+  // segments, so that no offset changes when the pool grows.
   std::uint64_t spare_segment_count = 0;
 
   [[nodiscard]] std::uint64_t get_segment_bytes() const {
     return std::uint64_t{1} << segment_shift;
   }
-  [[nodiscard]] std::uint64_t get_port_capacity() const { return port_count + spare_port_count; }
   [[nodiscard]] std::uint64_t get_segment_capacity() const {
     return segment_count + spare_segment_count;
+  }
+  // `count` is at most the capacity.
+  [[nodiscard]] Geometry with_segment_count(std::uint64_t count) const {
+    Geometry result = *this;
+    result.spare_segment_count = get_segment_capacity() - count;
+    result.segment_count = count;
+    return result;
   }
   // Each port word has a line of its own.
   [[nodiscard]] static PoolOffset get_port_offset(NodeId node_id) {
     return PoolOffset{to_integer(node_id) * kLineBytes};
   }
   [[nodiscard]] PoolOffset get_permission_offset(SegmentId segment) const {
-    return PoolOffset{get_port_capacity() * kLineBytes + to_integer(segment) * kWordBytes};
+    return PoolOffset{port_count * kLineBytes + to_integer(segment) * kWordBytes};
   }
   [[nodiscard]] PoolOffset get_record_offset(NodeId node_id) const {
     return get_permission_offset(SegmentId{0}) +
@@ -196,7 +204,7 @@ struct Geometry {
            to_integer(node_id) * kRecordBytes;
   }
   [[nodiscard]] PoolOffset get_control_offset() const {
-    return get_record_offset(NodeId{0}) + get_port_capacity() * kRecordBytes;
+    return get_record_offset(NodeId{0}) + port_count * kRecordBytes;
   }
   // Segments are aligned to their size.
   [[nodiscard]] PoolOffset get_segment_offset(SegmentId segment) const {
@@ -206,6 +214,10 @@ struct Geometry {
   }
   [[nodiscard]] PoolOffset get_end_offset() const {
     return get_segment_offset(SegmentId{static_cast<std::uint32_t>(segment_count)});
+  }
+  // The end of the largest pool that this one can grow to. A mapping extends to it.
+  [[nodiscard]] PoolOffset get_capacity_end_offset() const {
+    return get_end_offset() + (spare_segment_count << segment_shift);
   }
 };
 

@@ -39,7 +39,7 @@ struct OpenRanges {
 OpenRanges list_open_ranges(Port& port) {
   const Geometry& geometry = port.get_geometry();
   const std::uint64_t segment_bytes = geometry.get_segment_bytes();
-  std::vector<std::uint64_t> words(geometry.segment_count);
+  std::vector<std::uint64_t> words(geometry.get_segment_capacity());
   port.load_words(geometry.get_permission_offset(SegmentId{0}), words);
   OpenRanges ranges;
   for (std::uint32_t index = 0; index < words.size(); ++index) {

@@ -169,7 +169,7 @@ void Heap::write_fillers() {
 std::vector<Garbage> Heap::sum_garbage() {
   // Direct-mapped: a collision only costs another entry.
   std::vector<std::uint32_t> positions(std::bit_ceil(
-      std::min<std::size_t>(2 * report_.garbage.size(), layout_.geometry.segment_count)));
+      std::min<std::size_t>(2 * report_.garbage.size(), layout_.get_segment_count())));
   const auto segment_bytes = static_cast<std::uint32_t>(layout_.geometry.get_segment_bytes());
   std::vector<Garbage> sums;
   for (const Garbage& entry : report_.garbage) {

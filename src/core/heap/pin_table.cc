@@ -31,7 +31,9 @@ void PinTable::store_host_token(std::uint64_t host_token) const {
 }
 
 bool PinTable::is_pinned(SegmentId segment) const {
-  for (std::uint64_t plane = 0; plane < layout_.parameters.pin_plane_count; ++plane) {
+  // A node that has just been added may have pinned it.
+  if (layout_.parameters.pin_plane_count > 1) layout_.refresh_size();
+  for (std::uint64_t plane = 0; plane < layout_.get_pin_plane_count(); ++plane) {
     const std::uint64_t bits = ~port_.load_word(get_word_offset(plane, segment));
     if (bits != 0 && (bits & load_pinning_nodes(plane)) != 0) return true;
   }
@@ -40,7 +42,8 @@ bool PinTable::is_pinned(SegmentId segment) const {
 
 std::vector<SegmentId> PinTable::list_pins(NodeId node) const {
   if (!can_pin(node) || load_host_token(node) == 0) return {};
-  std::vector<std::uint64_t> words(layout_.geometry.segment_count);
+  layout_.refresh_size();
+  std::vector<std::uint64_t> words(layout_.get_segment_count());
   port_.load_words(get_word_offset(get_plane(node), SegmentId{0}), words);
   std::vector<SegmentId> segments;
   for (std::uint32_t id = 0; id < words.size(); ++id) {

@@ -36,7 +36,7 @@ class PinTable {
   [[nodiscard]] std::uint64_t load_pinning_nodes(std::uint64_t plane) const;
   [[nodiscard]] bool can_pin(NodeId node) const {
     return layout_.parameters.pin_plane_count != 0 &&
-           to_integer(node) < layout_.parameters.node_count;
+           to_integer(node) < layout_.parameters.node_capacity;
   }
 
   // A host token is 0 for a node without pins.

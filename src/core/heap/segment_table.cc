@@ -50,7 +50,9 @@ static_assert(sizeof(UsageWords) == kUsageWordCount * kWordBytes);
 }  // namespace
 
 std::vector<Segment> SegmentTable::load_owned() {
-  std::vector<std::uint64_t> words(layout_.geometry.segment_count);
+  // A failed node may have known of more segments.
+  if (!RACKPOOL_MUTANT(recover_only_known_segments)) layout_.refresh_size();
+  std::vector<std::uint64_t> words(layout_.get_segment_count());
   port_.load_words(layout_.geometry.get_permission_offset(SegmentId{0}), words);
   std::vector<Segment> segments;
   for (std::uint32_t id = 0; id < words.size(); ++id) {
@@ -83,7 +85,7 @@ SegmentSample SegmentTable::load_groups(std::span<const std::uint64_t> groups,
                                         std::pmr::memory_resource* memory) {
   std::pmr::vector<PoolOffset> lines(memory);
   const PinTable pin_table(port_, layout_);
-  const std::uint64_t plane_count = layout_.parameters.pin_plane_count;
+  const std::uint64_t plane_count = layout_.get_pin_plane_count();
   for (const std::uint64_t group : groups) {
     const SegmentId first{static_cast<std::uint32_t>(group * kWordsPerLine)};
     lines.push_back(layout_.geometry.get_permission_offset(first));
@@ -107,7 +109,7 @@ SegmentSample SegmentTable::load_groups(std::span<const std::uint64_t> groups,
     const std::uint64_t* pins = usage + kUsageWordCount * kWordsPerLine;
     for (std::size_t index = 0; index < kWordsPerLine; ++index) {
       const auto id = static_cast<std::uint32_t>(group * kWordsPerLine + index);
-      if (id == layout_.geometry.segment_count) break;
+      if (id >= layout_.get_segment_count()) break;
       states.push_back(decode_state(SegmentId{id}, permissions[index],
                                     segment_words + index * kSegmentWordCount,
                                     usage + index * kUsageWordCount));
@@ -127,7 +129,7 @@ SegmentSample SegmentTable::load_groups(std::span<const std::uint64_t> groups,
 }
 
 SegmentSample SegmentTable::load_sample(std::uint64_t seed, std::pmr::memory_resource* memory) {
-  const std::uint64_t group_count = (layout_.geometry.segment_count - 1) / kWordsPerLine + 1;
+  const std::uint64_t group_count = (layout_.get_segment_count() - 1) / kWordsPerLine + 1;
   std::pmr::vector<std::uint64_t> groups(std::min(group_count, kSampleSize / kWordsPerLine),
                                          memory);
   for (std::size_t index = 0; index < groups.size(); ++index) {
@@ -140,7 +142,8 @@ SegmentSample SegmentTable::load_sample(std::uint64_t seed, std::pmr::memory_res
 
 void SegmentTable::visit_all(const std::function<void(const SegmentState&)>& visit) {
   constexpr std::uint64_t kBatchSize = 1024;
-  const std::uint64_t group_count = (layout_.geometry.segment_count - 1) / kWordsPerLine + 1;
+  layout_.refresh_size();
+  const std::uint64_t group_count = (layout_.get_segment_count() - 1) / kWordsPerLine + 1;
   for (std::uint64_t first = 0; first < group_count; first += kBatchSize) {
     std::vector<std::uint64_t> groups(std::min(kBatchSize, group_count - first));
     std::iota(groups.begin(), groups.end(), first);
@@ -167,9 +170,9 @@ std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample,
   for (SegmentState& state : sample) {
     if (state.is_free()) candidates.push_back(&state);
   }
-  const std::uint64_t segment_count = layout_.geometry.segment_count;
+  const std::uint64_t segment_count = layout_.get_segment_count();
   std::uint64_t first = to_integer(get_node_id(port_.get_incarnation())) * segment_count /
-                        layout_.parameters.node_count % segment_count;
+                        layout_.get_node_count() % segment_count;
   // In a pool that is nearly full, every segment has been used. On several devices, random segments
   // spread a layer's pages over all of them.
   const bool prefers_own_part = candidates.size() > sample.size() / 8 && !port_.has_shards();
@@ -363,7 +366,9 @@ void SegmentTable::store_victim(SegmentId destination, std::optional<SegmentId> 
 
 std::optional<SegmentId> SegmentTable::load_victim(SegmentId destination) {
   const std::uint64_t id = port_.load_word(get_word_offset(destination, kAuxiliaryField)) - 1;
-  return id < layout_.geometry.segment_count ? std::optional(SegmentId(id)) : std::nullopt;
+  const bool is_segment = id < layout_.geometry.get_segment_capacity() &&
+                          layout_.has_data_until(layout_.get_segment_offset(SegmentId(id + 1)));
+  return is_segment ? std::optional(SegmentId(id)) : std::nullopt;
 }
 
 bool SegmentTable::retire_segment(Segment& segment) {

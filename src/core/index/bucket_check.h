@@ -28,14 +28,14 @@ inline constexpr Slot kLostSlot{std::uint64_t{1} << 40};
 [[nodiscard, gnu::always_inline]] inline bool is_settled_bucket(const Layout& layout,
                                                                 PoolOffset bucket,
                                                                 BucketWords words) {
+  const std::uint64_t data_bytes = layout.get_data_bytes();
   bool is_settled = true;
   for (std::size_t position = 0; position < kWordsPerLine; ++position) {
     const Slot slot(words[position]);
     const bool is_empty = slot.get_word() == layout.get_empty_word(bucket + position * kWordBytes);
     const bool has_fingerprint = slot.get_fingerprint() != 0;
     const bool is_committed = !slot.is_tentative();
-    const bool is_in_segments =
-        slot.get_offset() - layout.data_begin < layout.data_end - layout.data_begin;
+    const bool is_in_segments = slot.get_offset() - layout.data_begin < data_bytes;
     is_settled &= is_empty | (has_fingerprint & is_committed & is_in_segments);
   }
   return is_settled;

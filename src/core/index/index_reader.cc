@@ -79,7 +79,7 @@ void IndexReader::describe_failures() {
                                                                       bool assumes_key) const {
   const std::size_t block_bytes = candidate.slot.get_block_bytes();
   const PoolOffset offset = candidate.slot.get_offset();
-  if (offset < layout_.data_begin || offset + block_bytes > layout_.data_end) [[unlikely]] {
+  if (offset < layout_.data_begin || !layout_.has_data_until(offset + block_bytes)) [[unlikely]] {
     return 0;
   }
   RACKPOOL_EVENT(block_referenced, to_integer(offset), block_bytes);
@@ -453,7 +453,7 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
 void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
                           std::span<FoundObject> found) {
   if (RACKPOOL_MUTANT(invalidate_before_slot_load)) {
-    port_.invalidate(layout_.data_begin, layout_.data_end - layout_.data_begin);
+    port_.invalidate(layout_.data_begin, layout_.get_data_bytes());
     port_.barrier();
   }
   if (lookups.size() == 1) return look_up_group({kind, lookups, epoch, found}, 1);

@@ -85,7 +85,7 @@ struct StatusFields {
 }
 
 [[nodiscard]] inline std::uint64_t get_descriptor_count(const Layout& layout) {
-  return layout.geometry.port_count * kTransactionsPerPort;
+  return layout.get_transaction_count();
 }
 
 // A follower detects a lost page by its acknowledgements. So the last descriptor is not claimed if

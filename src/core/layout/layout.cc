@@ -5,6 +5,8 @@
 #include <cstring>
 
 #include "core/base/errors.h"
+#include "core/fabric/pool_file/pool_mapping.h"
+#include "core/fabric/port.h"
 #include "core/layout/cleaning_reserve.h"
 #include "core/layout/level_directory.h"
 #include "core/layout/tenant_format.h"
@@ -54,6 +56,10 @@ PoolParameters choose_parameters(const PoolOptions& options, std::uint64_t hash_
   const Duration tick = options.is_remote ? std::clamp<Duration>(node_count * 100us, 16ms, 100ms)
                                           : std::clamp<Duration>(node_count * 32us, 4ms, 32ms);
   const Duration renew_deadline = std::min<Duration>(options.renew_deadline, 24h);
+  const std::uint64_t node_capacity = std::max<std::uint64_t>(
+      node_count,
+      std::min<std::uint64_t>((tuning.reserves_node_ids ? tuning.growth_factor : 1) * node_count,
+                              kMaxNodeCount - std::min(options.application_count, kMaxNodeCount)));
   return {
       .node_count = options.node_count,
       .index_capacity =
@@ -70,7 +76,8 @@ PoolParameters choose_parameters(const PoolOptions& options, std::uint64_t hash_
           apply_default(options.lease_duration, std::max<Duration>(2 * renew_deadline, 2s)),
       .tick_interval = apply_default(options.tick_interval, std::min(tick, renew_deadline / 16)),
       .empty_slot_word = tuning.empty_slot_word,
-      .pin_plane_count = options.is_native || tuning.has_pins ? count_pin_planes(node_count) : 0,
+      .pin_plane_count = options.is_native || tuning.has_pins ? count_pin_planes(node_capacity) : 0,
+      .node_capacity = node_capacity,
   };
 }
 
@@ -93,8 +100,8 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
   RACKPOOL_TRY(check_range("log2 of segment_bytes", geometry.segment_shift, 12, 30));
   RACKPOOL_TRY(
       check_range("the segment count", geometry.segment_count, kMinSegmentCount, kMaxSegmentCount));
-  RACKPOOL_TRY(check_range("spare_port_count", geometry.spare_port_count, 0,
-                           kMaxNodeCount - geometry.port_count));
+  RACKPOOL_TRY(check_range("node_capacity", parameters.node_capacity, parameters.node_count,
+                           geometry.port_count));
   RACKPOOL_TRY(check_range("spare_segment_count", geometry.spare_segment_count, 0,
                            kMaxSegmentCount - geometry.segment_count));
   RACKPOOL_TRY(check_range("index_capacity", parameters.index_capacity, 1, kMaxIndexCapacity));
@@ -104,7 +111,7 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
   RACKPOOL_TRY(check_range("tenant_quota_percent", parameters.tenant_quota_percent, 1, 100));
   RACKPOOL_TRY(check_range("incoherence_bound", parameters.incoherence_bound, 0, 1024));
   if (parameters.pin_plane_count != 0) {
-    const std::uint64_t expected = count_pin_planes(parameters.node_count);
+    const std::uint64_t expected = count_pin_planes(parameters.node_capacity);
     RACKPOOL_TRY(check_range("pin_plane_count", parameters.pin_plane_count, expected, expected));
   }
   const Duration deadline = parameters.renew_deadline;
@@ -116,12 +123,8 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
 
 Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters) {
   Layout layout{.geometry = geometry, .parameters = parameters};
-  const std::uint64_t port_capacity = geometry.get_port_capacity();
   const std::uint64_t segment_capacity = geometry.get_segment_capacity();
-  const std::uint64_t plane_capacity =
-      parameters.pin_plane_count == 0
-          ? 0
-          : count_pin_planes(parameters.node_count + geometry.spare_port_count);
+  const std::uint64_t plane_capacity = parameters.pin_plane_count;
   PoolOffset next = geometry.get_control_offset();
   const auto reserve_bytes = [&next](std::uint64_t bytes) {
     return std::exchange(next, next + round_up(bytes, kLineBytes));
@@ -140,10 +143,12 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.signals = reserve_bytes(to_integer(Signal::count) * kWordBytes);
   layout.segment_words = reserve_bytes(segment_capacity * kSegmentWordCount * kWordBytes);
   layout.level_directories[0] = reserve_bytes(LevelDirectory::compute_bytes(geometry));
+  // A restore keeps the words up to `segment_usage`.
+  layout.node_claims = reserve_bytes(parameters.node_capacity * kWordBytes);
   layout.segment_usage = reserve_bytes(segment_capacity * kUsageWordCount * kWordBytes);
   const std::uint64_t history_entries_per_segment =
       2 * std::max<std::uint64_t>(2, geometry.get_segment_bytes() / kMebibyte);
-  layout.load_history_entry_count = geometry.segment_count * history_entries_per_segment;
+  layout.load_history_entries_per_segment = history_entries_per_segment;
   layout.load_history =
       reserve_bytes(kLineBytes + segment_capacity * history_entries_per_segment * kWordBytes);
   layout.tenant_bucket_count = std::clamp<std::uint64_t>(
@@ -157,16 +162,17 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.expiry_cursor = reserve_bytes(kLineBytes);
   layout.expiry_backlog_count = layout.expiry_cursor + kWordBytes;
   layout.root_extension = reserve_bytes(kRootExtensionBytes);
-  layout.recovery_words = reserve_bytes(port_capacity * kWordBytes);
+  layout.recovery_words = reserve_bytes(geometry.port_count * kWordBytes);
   layout.pin_hosts = reserve_bytes(plane_capacity * kNodesPerPinPlane * kWordBytes);
-  layout.transactions = reserve_bytes(port_capacity * kTransactionsPerPort * kTransactionBytes);
+  layout.transactions = reserve_bytes(layout.get_transaction_count() * kTransactionBytes);
   layout.pin_planes =
       reserve_bytes(plane_capacity * round_up(segment_capacity * kWordBytes, kLineBytes));
   layout.index = reserve_buckets(parameters.index_capacity);
   layout.index.empty_word = parameters.empty_slot_word;
   layout.level_directories[1] = reserve_bytes(LevelDirectory::compute_bytes(geometry));
   layout.data_begin = geometry.get_segment_offset(SegmentId{0});
-  layout.data_end = geometry.get_end_offset();
+  layout.known_data_end = MonotonicCount(to_integer(geometry.get_end_offset()));
+  layout.known_node_count = MonotonicCount(parameters.node_count);
   return layout;
 }
 
@@ -207,7 +213,7 @@ Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
       apply_default(tuning.initial_segment_count, options.pool_bytes / segment_bytes);
   Geometry geometry{
       .pool_id = pool_id,
-      .port_count = std::uint64_t{options.node_count} + options.application_count,
+      .port_count = parameters.node_capacity + options.application_count,
       .segment_count = options.pool_bytes / segment_bytes,
       .segment_shift = static_cast<std::uint64_t>(std::countr_zero(segment_bytes)),
       .round_trip_latency_ns =
@@ -215,12 +221,12 @@ Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
       .is_native = options.is_native ? 1U : 0U,
   };
   RACKPOOL_TRY(check_parameters(geometry, parameters));
-  geometry.spare_port_count = std::min((tuning.growth_factor - 1) * options.node_count,
-                                       kMaxNodeCount - geometry.port_count);
   geometry.spare_segment_count = std::min({tuning.growth_factor * geometry.segment_count,
                                            kMaxSegmentCount, kMaxPoolBytes / segment_bytes}) -
                                  geometry.segment_count;
-  geometry.control_bytes = compute_control_bytes(compute_layout(geometry, parameters));
+  const Layout layout = compute_layout(geometry, parameters);
+  geometry.control_bytes = compute_control_bytes(layout);
+  if (tuning.growth_factor > 1) geometry.size_words = layout.root_extension;
   std::memcpy(geometry.parameters.data(), &parameters, sizeof parameters);
   return geometry;
 }
@@ -232,7 +238,9 @@ Result<Layout> Layout::parse(const Geometry& geometry) {
     return make_error(ErrorCode::corrupt, "invalid pool header: " + status.error().message);
   }
   const Layout layout = compute_layout(geometry, parameters);
-  if (compute_control_bytes(layout) != geometry.control_bytes) {
+  if (compute_control_bytes(layout) != geometry.control_bytes ||
+      (layout.can_grow() ? geometry.size_words != layout.root_extension
+                         : layout.has_spare_node_ids())) {
     return make_error(ErrorCode::corrupt,
                       "invalid pool header: control_bytes does not match the pool's settings");
   }
@@ -245,9 +253,58 @@ Layout Layout::clone() const {
   return copy;
 }
 
+// The header can be ahead of the word, which other nodes rely on.
+Layout Layout::bind_port(Port& port) const {
+  Layout layout = *this;
+  if (!can_grow()) return layout;
+  layout.size_port = &port;
+  layout.known_data_end = MonotonicCount();
+  layout.refresh_size();
+  if (layout.known_data_end.get_value() == 0) layout.known_data_end = known_data_end;
+  return layout;
+}
+
+void Layout::refresh_size() const {
+  if (size_port == nullptr) return;
+  std::array loads{WordOperation{.offset = get_size_word_offset(geometry, SizeWord::segment_count)},
+                   WordOperation{.offset = get_size_word_offset(geometry, SizeWord::node_count)}};
+  size_port->execute(loads);
+  adopt_size_word(SizeWord::segment_count, loads[0].result);
+  adopt_size_word(SizeWord::node_count, loads[1].result);
+}
+
+void Layout::adopt_size_word(SizeWord kind, std::uint64_t word) const {
+  if (kind == SizeWord::node_count) {
+    known_node_count.raise_to(decode_node_count(word).value_or(0));
+  } else if (const std::optional<std::uint32_t> count = decode_segment_count(geometry, word)) {
+    // Such a node maps the grown pool when it rejoins.
+    if (*count > geometry.segment_count && size_port != nullptr &&
+        PoolMapping::is_any_mapping_limited()) {
+      return size_port->detach();
+    }
+    known_data_end.raise_to(to_integer(get_segment_offset(SegmentId{*count})));
+  }
+}
+
+std::optional<std::uint32_t> Layout::decode_node_count(std::uint64_t word) const {
+  const std::optional<std::uint32_t> count = decode_size_word(SizeWord::node_count, word);
+  return count <= parameters.node_capacity ? count : std::nullopt;
+}
+
+bool Layout::has_grown_until(PoolOffset end) const {
+  if (end > geometry.get_capacity_end_offset() || RACKPOOL_MUTANT(trust_known_pool_size))
+    return false;
+  refresh_size();
+  return end <= get_data_end();
+}
+
 std::vector<WordFill> Layout::list_initial_fills() const {
   const auto make_fill = [](PoolOffset begin, PoolOffset end, std::uint64_t word) {
     return WordFill{begin, end - begin, [word](PoolOffset) { return word; }};
+  };
+  const auto make_size_fill = [&](SizeWord kind, std::uint64_t count) {
+    const PoolOffset offset = get_size_word_offset(geometry, kind);
+    return make_fill(offset, offset + (can_grow() ? kWordBytes : 0), encode_size_word(kind, count));
   };
   const PoolOffset recount_word = get_signal_offset(Signal::tenant_recount);
   // The first descriptor has the change counts, a line of followers, and the overwrite stripes.
@@ -258,17 +315,27 @@ std::vector<WordFill> Layout::list_initial_fills() const {
       make_fill(recount_word, recount_word + kWordBytes, RecountWord{}.encode()),
       {level_directories[0], kWordBytes, [](PoolOffset) { return LevelDirectory::encode({}); }},
       {level_directories[1], kWordBytes, [](PoolOffset) { return LevelDirectory::encode({}); }},
+      make_size_fill(SizeWord::segment_count, get_segment_count()),
+      make_size_fill(SizeWord::node_count, get_node_count()),
       make_fill(pin_hosts, transactions, kNoPinHostWord),
       make_fill(transactions, transactions + kLineBytes, kMinChangeCount),
       make_fill(transactions + 2 * kLineBytes, transactions + kTransactionBytes, kMinChangeCount),
       make_fill(pin_planes, index.offset, kAllOnes)};
 }
 
+PoolOptions Layout::get_initial_options() const {
+  PoolOptions options = get_options();
+  options.pool_bytes = parameters.initial_segment_count << geometry.segment_shift;
+  options.node_count = static_cast<std::uint32_t>(parameters.node_count);
+  options.index_capacity = parameters.index_capacity;
+  return options;
+}
+
 PoolOptions Layout::get_options() const {
   return {
-      .pool_bytes = data_end - data_begin,
-      .node_count = static_cast<std::uint32_t>(parameters.node_count),
-      .application_count = static_cast<std::uint32_t>(geometry.port_count - parameters.node_count),
+      .pool_bytes = get_data_bytes(),
+      .node_count = static_cast<std::uint32_t>(get_node_count()),
+      .application_count = static_cast<std::uint32_t>(get_application_count()),
       .index_capacity = levels->get_capacity(),
       .lock_capacity = parameters.lock_capacity,
       .segment_bytes = geometry.get_segment_bytes(),

@@ -61,7 +61,7 @@ LoadMonitor::LoadMonitor(Port& port, const Layout& layout, Runtime& runtime)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
-      interval_(std::min<Duration>(std::max<Duration>(5ms, layout.parameters.node_count * 100us),
+      interval_(std::min<Duration>(std::max<Duration>(5ms, layout.get_node_count() * 100us),
                                    layout.parameters.tick_interval)),
       worker_(runtime) {}
 
@@ -301,7 +301,7 @@ bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
     const double core_share = runtime_.measure_processor_share(kSpinDuration);
     const auto credit = window.own_credit * core_share;
     const Duration max_age =
-        kWaiterProbeIntervalPerNode * static_cast<std::int64_t>(layout_.parameters.node_count);
+        kWaiterProbeIntervalPerNode * static_cast<std::int64_t>(layout_.get_node_count());
     const double share = credit > net_threshold ? measure_bandwidth_share(max_age) : 0;
     is_slow = share < kMinBandwidthShare ? credit * share > threshold
                                          : credit > threshold || credit * share > net_threshold;

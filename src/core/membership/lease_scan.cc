@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/membership/node_count.h"
 #include "core/membership/replicated_counter.h"
 
 namespace rackpool {
@@ -99,41 +100,58 @@ bool has_attached_peer(Port& port) {
 
 // Most nodes never scan, and reserved memory costs nothing until it is used.
 LeaseScanner::LeaseScanner(Port& port, const Layout& layout) : port_(port), layout_(layout) {
-  operations_.reserve(kLoadsPerPort * layout.geometry.port_count + kReplicaCount);
+  operations_.reserve(kLoadsPerPort * layout.geometry.port_count + 1 + kReplicaCount);
+}
+
+bool LeaseScanner::load_records() {
+  const Geometry& geometry = layout_.geometry;
+  while (true) {
+    if (node_count_ != layout_.get_node_count()) {
+      node_count_ = layout_.get_node_count();
+      operations_.clear();
+      for (std::uint64_t index = 0; index < node_count_ + layout_.get_application_count();
+           ++index) {
+        const NodeId id = layout_.get_usable_port(index, node_count_);
+        const PoolOffset record = geometry.get_record_offset(id);
+        operations_.push_back({.offset = Geometry::get_port_offset(id)});
+        operations_.push_back({.offset = record + offsetof(NodeRecord, lease_replica)});
+        operations_.push_back({.offset = record + offsetof(NodeRecord, lease)});
+        operations_.push_back({.offset = record + offsetof(NodeRecord, heartbeat)});
+      }
+      if (layout_.has_spare_node_ids())
+        operations_.push_back({.offset = get_size_word_offset(geometry, SizeWord::node_count)});
+      std::ranges::copy(ReplicatedCounter(layout_, layout_.epoch).make_loads(),
+                        std::back_inserter(operations_));
+    }
+    port_.execute(operations_);
+    if (!port_.confirm_round_trips()) return false;
+    if (!layout_.has_spare_node_ids() || RACKPOOL_MUTANT(scan_only_known_nodes) ||
+        layout_.decode_node_count(operations_.rbegin()[kReplicaCount].result) == node_count_) {
+      return true;
+    }
+    raise_node_count(port_, layout_);
+  }
 }
 
 std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, DeadlineEpochs deadlines) {
   if (RACKPOOL_MUTANT(skip_lease_expiry)) deadlines = {};
-  const Geometry& geometry = layout_.geometry;
-  if (operations_.empty()) {
-    for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
-      const PoolOffset record = geometry.get_record_offset(NodeId{id});
-      operations_.push_back({.offset = Geometry::get_port_offset(NodeId{id})});
-      operations_.push_back({.offset = record + offsetof(NodeRecord, lease_replica)});
-      operations_.push_back({.offset = record + offsetof(NodeRecord, lease)});
-      operations_.push_back({.offset = record + offsetof(NodeRecord, heartbeat)});
-    }
-    std::ranges::copy(ReplicatedCounter(layout_, layout_.epoch).make_loads(),
-                      std::back_inserter(operations_));
-  }
-  port_.execute(operations_);
-  if (!port_.confirm_round_trips()) return std::nullopt;
+  if (!load_records()) return std::nullopt;
   // Another node may have ticked during the scan, so only this epoch bounds a valid record.
   const Epoch final_epoch{
       ReplicatedCounter::decode(std::span(operations_).last<kReplicaCount>()).get_median()};
 
   LeaseScan result{.safe_epoch = epoch, .safe_epoch_limit = epoch};
   std::uint64_t max_lag = kMaxHealthyLagEpochs;
-  for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
-    const WordOperation* const loads = &operations_[kLoadsPerPort * id];
+  for (std::uint64_t index = 0; index < node_count_ + layout_.get_application_count(); ++index) {
+    const NodeId id = layout_.get_usable_port(index, node_count_);
+    const WordOperation* const loads = &operations_[kLoadsPerPort * index];
     const PortWord port = PortWord::decode(loads[0].result);
     result.revoked_count += count_revoked_incarnations(port);
     if (port.state == PortState::unused || port.state == PortState::revoked) continue;
 
-    const LeaseRange lease =
-        decode_lease_words(NodeId{id}, loads[2].result, loads[1].result, final_epoch);
+    const LeaseRange lease = decode_lease_words(id, loads[2].result, loads[1].result, final_epoch);
     const Epoch heartbeat =
-        std::max(lease.lower, decode_lease(NodeId{id}, loads[3].result).value_or(Epoch{}));
+        std::max(lease.lower, decode_lease(id, loads[3].result).value_or(Epoch{}));
     if (count_lag(heartbeat, epoch) > max_lag) {
       max_lag = count_lag(heartbeat, epoch);
       result.most_delayed = port.incarnation;

@@ -102,8 +102,13 @@ class LeaseScanner {
   [[nodiscard]] std::optional<LeaseScan> scan(Epoch epoch, DeadlineEpochs deadlines);
 
  private:
+  // Executes `operations_`, for all usable ports. Returns false if the port is detached.
+  [[nodiscard]] bool load_records();
+
   Port& port_;
   const Layout& layout_;
+  // The count that `operations_` is for.
+  std::uint64_t node_count_ = 0;
   std::vector<WordOperation> operations_;
 };
 

@@ -40,7 +40,7 @@ Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& ru
                                        .make_first_record_word = make_first_lease,
                                        .link_timeout = layout.parameters.lease_duration,
                                        .predecessor = predecessor,
-                                       .node_count = layout.parameters.node_count}));
+                                       .node_count = layout.get_node_count()}));
   return Attachment{&fabric, std::move(link), time};
 }
 

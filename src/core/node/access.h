@@ -8,6 +8,7 @@
 #include "core/base/runtime.h"
 #include "core/fabric/link.h"
 #include "core/layout/layout.h"
+#include "core/membership/node_claims.h"
 #include "core/node/tuning.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
@@ -23,10 +24,10 @@ using FabricFactory = std::function<Result<std::shared_ptr<Fabric>>()>;
 // Checks a value for JoinOptions::cache_bytes. The error calls it `name`.
 [[nodiscard]] Status validate_cache_bytes(std::string_view name, std::uint64_t cache_bytes);
 
-// Returns the options that a pool was created with. It needs no pool process.
+// Returns the current options of a pool. It needs no pool process.
 [[nodiscard]] Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file);
-// Returns the size that the pool was created with. A migration may have changed it since.
-[[nodiscard]] Result<std::uint64_t> load_initial_pool_bytes(const std::filesystem::path& pool_file);
+// Returns those that it was created with. It may have grown since, or a migration changed its size.
+[[nodiscard]] Result<PoolOptions> load_initial_pool_options(const std::filesystem::path& pool_file);
 
 struct detail::Access {
   // As the public `create_pool`, with a format that only tests and benchmarks choose.
@@ -37,13 +38,16 @@ struct detail::Access {
                                          const JoinOptions& options, const Tuning& tuning = {});
   // The two steps of Node::join. The node behaves as a fenced one until `start_node` has succeeded,
   // which may be repeated after a failure. `leave` must not run concurrently with it.
-  [[nodiscard]] static Result<Node> create_node(const JoinOptions& options);
+  [[nodiscard]] static Result<Node> create_node(const JoinOptions& options,
+                                                const NodeClaim& claim = {});
   [[nodiscard]] static Status start_node(Node& node);
   [[nodiscard]] static Result<Inspector> open_inspector(std::shared_ptr<Fabric> fabric,
                                                         Runtime& runtime = get_system_runtime());
   // Both map `pool_file`, whatever address its rack directory has.
   [[nodiscard]] static Result<Node> join_pool_file(const std::filesystem::path& pool_file);
   [[nodiscard]] static Result<Inspector> inspect_pool_file(const std::filesystem::path& pool_file);
+  // Returns the ids of the pool's nodes, and then those of its applications.
+  [[nodiscard]] static Result<std::vector<NodeId>> list_node_ids(Inspector& inspector);
   // Whether a node has ever attached as `node_id`, which is below the pool's number of ids.
   [[nodiscard]] static Result<bool> is_node_id_used(Inspector& inspector, NodeId node_id);
   // Returns null while the node has no incarnation. It makes no round trip.

@@ -25,8 +25,8 @@ Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Members
                            (layout.parameters.incoherence_bound + 16) *
                                layout.parameters.tick_interval),
       max_estimate_reuse_count_(std::min(
-          layout.geometry.segment_count / (kEstimateErrorDivisor * layout.parameters.node_count +
-                                           SegmentTable::kSampleSize + 1),
+          layout.get_segment_count() /
+              (kEstimateErrorDivisor * layout.get_node_count() + SegmentTable::kSampleSize + 1),
           kMaxEstimateReuseCount)) {}
 
 Status Allocator::add_draft(const AllocationRequest& request) {
@@ -238,7 +238,7 @@ tl::unexpected<Error> Allocator::refuse_allocation(std::uint64_t block_bytes,
   counters_.refused_count.fetch_add(1, std::memory_order_relaxed);
   const std::string detail =
       concatenate("no free space for a block of ", block_bytes, " bytes in a pool of ",
-                  layout_.data_end - layout_.data_begin, " bytes");
+                  layout_.get_data_bytes(), " bytes");
   if (is_fragmented_) {
     const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
     return make_error(

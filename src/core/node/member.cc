@@ -1,14 +1,21 @@
 #include "core/node/member.h"
 
 #include "core/base/errors.h"
+#include "core/membership/node_count.h"
 
 namespace rackpool {
 namespace {
 
-// Membership's constructor is the first to use the port.
-Port& register_thread(Port& port) {
+constexpr std::array kPolledSizeWords{SizeWord::segment_count, SizeWord::node_count};
+
+// It is the first to use the port.
+Layout load_member_layout(Port& port, const Layout& pool_layout) {
   port.register_thread();
-  return port;
+  Layout layout = pool_layout.clone().bind_port(port);
+  const std::uint64_t id = to_integer(get_node_id(port.get_incarnation()));
+  if (id >= layout.parameters.node_count && id < layout.parameters.node_capacity)
+    raise_node_count(port, layout, id + 1);
+  return layout;
 }
 
 }  // namespace
@@ -22,12 +29,12 @@ MemberResources::MemberResources(const Fabric& fabric, const Layout& layout, Run
 
 Member::Member(Attachment attachment, MemberResources resources, const Layout& pool_layout,
                Runtime& runtime, const MemberSettings& settings)
-    : layout(pool_layout.clone()),
-      tuning(settings.tuning),
+    : tuning(settings.tuning),
       on_event(settings.options.on_event),
       counters(settings.counters),
       runtime(runtime),
       owned_port(resources.create_port(*attachment.fabric, std::move(attachment.link))),
+      layout(load_member_layout(port, pool_layout)),
       damage(port,
              [this](PoolOffset offset, std::uint64_t size, std::string message) {
                counters->damage_count.fetch_add(1, std::memory_order_relaxed);
@@ -36,7 +43,7 @@ Member::Member(Attachment attachment, MemberResources resources, const Layout& p
                on_event({NodeEvent::Kind::damage_detected, get_id(), port.get_incarnation(),
                          std::move(message), to_integer(offset), size});
              }),
-      membership(register_thread(port), layout, runtime, attachment.time),
+      membership(port, layout, runtime, attachment.time),
       signals(port, layout, membership.get_sections()),
       segments(port, layout, runtime),
       heap(port, layout, segments, membership.get_sections(), [this] { sealing.wake(); }),
@@ -117,7 +124,13 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
     renewal_operations_.push_back({kStore, offset + kWordBytes, counters->page_miss_count.load()});
   }
   level_agent_.append_loads(renewal_operations_);
+  const std::size_t size_index = renewal_operations_.size();
+  const auto size_words = std::span(kPolledSizeWords).first(layout.can_grow() ? 2 : 0);
+  for (const SizeWord kind : size_words)
+    renewal_operations_.push_back({.offset = get_size_word_offset(layout.geometry, kind)});
   signals.poll(renewal_operations_);
+  for (std::size_t index = 0; index < size_words.size(); ++index)
+    layout.adopt_size_word(size_words[index], renewal_operations_[size_index + index].result);
   level_agent_.handle_renewal(renewal_operations_);
   std::copy_n(renewal_operations_.begin(), renewal.size(), renewal.begin());
   if (segments.has_unscanned() || audit.lacks_thread()) audit.wake();

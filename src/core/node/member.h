@@ -13,6 +13,7 @@
 #include "core/locks/lock_table.h"
 #include "core/membership/fence_log.h"
 #include "core/membership/membership.h"
+#include "core/membership/node_claims.h"
 #include "core/membership/pool_clock.h"
 #include "core/membership/signal_board.h"
 #include "core/node/allocator.h"
@@ -33,6 +34,7 @@ struct MemberSettings {
   JoinOptions options;
   Tuning tuning;
   std::shared_ptr<SharedCounters> counters;
+  NodeClaim claim;
 };
 
 // The parts of a Member whose initialisation grows with `cache_bytes`. They precede the attach,
@@ -75,13 +77,13 @@ struct Member {
   [[nodiscard]] SpaceEstimate estimate_space() { return {layout, segments, runtime.get_random()}; }
   void report_event(NodeEvent::Kind kind, Incarnation incarnation, std::string reason) const;
 
-  const Layout layout;
   const Tuning tuning;
   const std::function<void(const NodeEvent&)> on_event;
   const std::shared_ptr<SharedCounters> counters;
   Runtime& runtime;
   const std::unique_ptr<Port> owned_port;
   Port& port = *owned_port;
+  const Layout layout;
   const DamageReporter damage;
   Membership membership;
   SignalBoard signals;

@@ -51,7 +51,7 @@ Status validate_cache_bytes(std::string_view name, std::uint64_t cache_bytes) {
                   kMinCacheBytes, " to ", kMaxCacheBytes));
 }
 
-Result<Node> detail::Access::create_node(const JoinOptions& options) {
+Result<Node> detail::Access::create_node(const JoinOptions& options, const NodeClaim& claim) {
   RACKPOOL_TRY(validate_cache_bytes("cache_bytes", options.cache_bytes));
   populate_code_pages();
   // Resolved once, so that a rejoin does not depend on the working directory or the environment.
@@ -60,10 +60,10 @@ Result<Node> detail::Access::create_node(const JoinOptions& options) {
   const auto watch = std::make_shared<PoolWatch>(location);
   std::function<bool()> is_pool_replaced;
   if (location.address.empty()) is_pool_replaced = [watch] { return watch->is_pool_replaced(); };
-  return Node(
-      std::make_unique<NodeCore>([watch] { return watch->open_pool(); }, get_system_runtime(),
-                                 MemberSettings{options, {}, std::make_shared<SharedCounters>()},
-                                 std::move(is_pool_replaced)));
+  return Node(std::make_unique<NodeCore>(
+      [watch] { return watch->open_pool(); }, get_system_runtime(),
+      MemberSettings{options, {}, std::make_shared<SharedCounters>(), claim},
+      std::move(is_pool_replaced)));
 }
 
 Status detail::Access::start_node(Node& node) { return node.state_->start(); }

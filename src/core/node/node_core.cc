@@ -19,7 +19,7 @@ constexpr Duration kPoolCheckInterval = std::chrono::milliseconds(100);
 // each refusal takes a new connection.
 Result<std::vector<NodeId>> list_application_ids(Fabric& fabric, const Layout& layout) {
   RACKPOOL_ASSIGN(link, fabric.open_inspection_link());
-  const auto first = static_cast<std::uint32_t>(layout.parameters.node_count);
+  const auto first = static_cast<std::uint32_t>(layout.parameters.node_capacity);
   std::vector<NodeId> ids;
   std::vector<WordOperation> loads;
   for (std::uint32_t id = first; id < layout.geometry.port_count; ++id) {
@@ -31,6 +31,24 @@ Result<std::vector<NodeId>> list_application_ids(Fabric& fabric, const Layout& l
     return PortWord::decode(loads[to_integer(id) - first].result).state != PortState::attached;
   });
   return ids;
+}
+
+// Makes `layout` adopt the pool's node count. If that word is damaged, an id that has been used
+// before counts.
+Status load_node_count(Fabric& fabric, const Layout& layout, NodeId node_id) {
+  if (!layout.has_spare_node_ids()) return {};
+  RACKPOOL_ASSIGN(link, fabric.open_inspection_link());
+  const bool is_reserved = to_integer(node_id) < layout.parameters.node_capacity;
+  std::array loads{
+      WordOperation{.offset = get_size_word_offset(layout.geometry, SizeWord::node_count)},
+      WordOperation{.offset = Geometry::get_port_offset(is_reserved ? node_id : NodeId{0})}};
+  link->execute(loads);
+  if (loads[1].result == kAllOnes)
+    return make_error(ErrorCode::unavailable, "the pool is unreachable");
+  layout.adopt_size_word(SizeWord::node_count, loads[0].result);
+  if (is_reserved && !layout.decode_node_count(loads[0].result) && loads[1].result != 0)
+    layout.known_node_count.raise_to(to_integer(node_id) + 1);
+  return {};
 }
 
 }  // namespace
@@ -191,12 +209,24 @@ Status NodeCore::join() {
 Result<Attachment> NodeCore::attach(Fabric& fabric, const Layout& layout) {
   const std::optional<NodeId> node_id = settings_.options.node_id;
   if (!node_id) return attach_application(fabric, layout);
-  if (to_integer(*node_id) >= layout.parameters.node_count) {
+  if (to_integer(*node_id) >= layout.parameters.node_count)
+    RACKPOOL_TRY(load_node_count(fabric, layout, *node_id));
+  if (to_integer(*node_id) >= layout.get_node_count()) {
+    settings_.claim.on_refused();
     return make_error(ErrorCode::invalid_argument,
                       concatenate("node_id is ", to_integer(*node_id), ", but the pool has ",
-                                  layout.parameters.node_count, " nodes"));
+                                  layout.get_node_count(), " nodes"));
   }
-  return attach_node(fabric, layout, runtime_, *node_id, predecessor_);
+  const NodeClaim& claim = settings_.claim;
+  // An attach to another host's id would delay that host's node.
+  if (claim.token != 0 && !claim.is_forced) {
+    RACKPOOL_ASSIGN(link, fabric.open_inspection_link());
+    RACKPOOL_TRY(verify_claim(make_executor(*link), layout, *node_id, claim, false));
+  }
+  RACKPOOL_ASSIGN(attachment, attach_node(fabric, layout, runtime_, *node_id, predecessor_));
+  if (claim.token != 0) attachment.link->register_thread();
+  RACKPOOL_TRY(verify_claim(make_executor(*attachment.link), layout, *node_id, claim, true));
+  return std::move(attachment);
 }
 
 // An application keeps its id across a rejoin unless another has taken it meanwhile.
@@ -206,8 +236,7 @@ Result<Attachment> NodeCore::attach_application(Fabric& fabric, const Layout& la
         attach_node(fabric, layout, runtime_, get_node_id(predecessor_), predecessor_);
     if (!has_error(attachment, ErrorCode::conflict)) return attachment;
   }
-  const std::uint64_t first = layout.parameters.node_count;
-  Error error{ErrorCode::full, concatenate("all ", layout.geometry.port_count - first,
+  Error error{ErrorCode::full, concatenate("all ", layout.get_application_count(),
                                            " application ids of the pool are in use")};
   RACKPOOL_ASSIGN(ids, list_application_ids(fabric, layout));
   for (const NodeId id : ids) {

@@ -118,7 +118,7 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
   PoolStatus status{.pool_id = geometry.pool_id,
                     .is_remote = port.has_network_latency(),
                     .options = layout.get_options(),
-                    .capacity_bytes = layout.data_end - layout.data_begin};
+                    .capacity_bytes = layout.get_data_bytes()};
   status.safe_epoch = port.load_word(layout.safe_epoch);
   status.epoch = port.load_word(layout.epoch);
   const RecoveryState recovery(port, layout);
@@ -144,7 +144,7 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
   table.visit_all(
       [&](const SegmentState& segment) { count_segment(segment, recovery, nodes, heir, status); });
   for (const NodeStatus& node : std::span(nodes).first(geometry.port_count)) {
-    if (to_integer(node.id) < layout.parameters.node_count || node.is_quarantined ||
+    if (to_integer(node.id) < status.options.node_count || node.is_quarantined ||
         (!node.is_revoked && node.state != NodeState::absent))
       status.nodes.push_back(node);
   }
@@ -203,10 +203,10 @@ Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file) {
   return load_stored_layout(file).map(&Layout::get_options);
 }
 
-Result<std::uint64_t> load_initial_pool_bytes(const std::filesystem::path& pool_file) {
+Result<PoolOptions> load_initial_pool_options(const std::filesystem::path& pool_file) {
   RACKPOOL_ASSIGN(file, PoolFile::open(pool_file));
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
-  return layout.parameters.initial_segment_count * layout.geometry.get_segment_bytes();
+  return layout.get_initial_options();
 }
 
 Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric, Runtime& runtime) {
@@ -218,6 +218,16 @@ Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric,
 Result<Inspector> detail::Access::inspect_pool_file(const std::filesystem::path& pool_file) {
   RACKPOOL_ASSIGN(fabric, open_local_fabric(pool_file));
   return open_inspector(std::move(fabric));
+}
+
+Result<std::vector<NodeId>> detail::Access::list_node_ids(Inspector& inspector) {
+  return inspector.state_->read_pool([&](Port& port) {
+    const Layout layout = inspector.state_->layout.bind_port(port);
+    std::vector<NodeId> ids(layout.get_usable_port_count());
+    for (std::size_t index = 0; index < ids.size(); ++index)
+      ids[index] = layout.get_usable_port(index, layout.get_node_count());
+    return ids;
+  });
 }
 
 Result<bool> detail::Access::is_node_id_used(Inspector& inspector, NodeId node_id) {
@@ -243,7 +253,7 @@ Result<std::uint64_t> Inspector::get_epoch() {
 
 Result<PoolStatus> Inspector::get_status() {
   return state_->read_pool([this](Port& port) {
-    PoolStatus status = read_status(port, state_->layout, state_->runtime);
+    PoolStatus status = read_status(port, state_->layout.bind_port(port), state_->runtime);
     state_->fabric->add_host_names(status);
     return status;
   });
@@ -268,13 +278,14 @@ Result<PoolStatus> Inspector::get_verified_status() {
 }
 
 Result<IndexUsage> Inspector::estimate_index_usage() {
-  return state_->read_pool([this](Port& port) { return sample_index(port, state_->layout); });
+  return state_->read_pool(
+      [this](Port& port) { return sample_index(port, state_->layout.bind_port(port)); });
 }
 
 Result<CheckReport> Inspector::check() {
   std::optional<Error> loss;
   Result<CheckReport> result = state_->read_pool([&](Port& port) {
-    CheckReport report = check_consistency(port, state_->layout);
+    CheckReport report = check_consistency(port, state_->layout.bind_port(port));
     if (port.get_shard_loss() != nullptr) loss = *port.get_shard_loss();
     for (const auto find_damage : {find_lock_damage, find_control_damage, find_port_damage}) {
       const std::vector<std::string> problems = find_damage(port, state_->layout);

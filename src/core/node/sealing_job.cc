@@ -13,7 +13,7 @@ namespace {
 Duration compute_max_idle_timeout(const Port& port, const Layout& layout) {
   const PoolParameters& parameters = layout.parameters;
   const std::uint64_t quota_segment_count =
-      layout.geometry.segment_count * parameters.tenant_quota_percent / 100;
+      layout.get_segment_count() * parameters.tenant_quota_percent / 100;
   if (!is_large_rack(parameters) || parameters.node_count > quota_segment_count * 2 / 3)
     return Duration::zero();
   return port.has_network_latency() ? 3 * parameters.lease_duration : parameters.renew_deadline;

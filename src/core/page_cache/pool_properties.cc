@@ -8,7 +8,7 @@ namespace rackpool::page_cache {
 
 std::uint64_t get_capacity_bytes(Session& session) {
   const Layout& layout = detail::Access::get_state(session).get_member().layout;
-  return layout.data_end - layout.data_begin;
+  return layout.get_data_bytes();
 }
 
 PoolProperties get_pool_properties(Session& session) {

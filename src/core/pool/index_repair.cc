@@ -15,7 +15,7 @@ namespace {
 class IndexRepair {
  public:
   IndexRepair(const PoolFile& file, Port& port, const Layout& layout)
-      : file_(file), port_(port), layout_(layout), value_bytes_(layout.geometry.segment_count) {
+      : file_(file), port_(port), layout_(layout), value_bytes_(layout.get_segment_count()) {
     for (std::uint64_t index = 0; index < layout.levels->get_segment_count(); ++index)
       value_bytes_[to_integer(layout.levels->get_segment(index))] = kIndexSegment;
   }

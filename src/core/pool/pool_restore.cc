@@ -49,7 +49,7 @@ Status zero_range(const PoolFile& file, std::uint64_t begin, std::uint64_t end) 
 // A cleaner's destination stays bound to its victim, or the pool could be left without a reserve.
 Status clear_segment_words(const PoolFile& file, const Layout& layout) {
   constexpr std::size_t kVictimIndex = offsetof(SegmentWords, auxiliary) / kWordBytes;
-  const std::uint64_t segment_count = layout.geometry.segment_count;
+  const std::uint64_t segment_count = layout.get_segment_count();
   std::vector<std::uint64_t> words(segment_count * kSegmentWordCount);
   RACKPOOL_TRY(file.read_words(layout.segment_words, words));
   for (std::size_t index = 0; index < words.size(); ++index) {

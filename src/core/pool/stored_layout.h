@@ -6,9 +6,14 @@
 
 namespace rackpool {
 
-// Returns the layout of `file`, with each level of the index whose directory is intact.
+// Returns the layout of `file`, with its current node count and each level of the index whose
+// directory is intact.
 [[nodiscard]] inline Result<Layout> load_stored_layout(const PoolFile& file) {
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+  std::uint64_t word = 0;
+  RACKPOOL_TRY(
+      file.read_words(get_size_word_offset(layout.geometry, SizeWord::node_count), {&word, 1}));
+  layout.adopt_size_word(SizeWord::node_count, word);
   Status status;
   std::ignore =
       LevelDirectory(layout).refresh([&](PoolOffset offset, std::span<std::uint64_t> words) {

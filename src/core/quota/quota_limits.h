@@ -43,7 +43,7 @@ struct ByteLimit {
   // A limit that is no higher than that. Pins take at most half of the segments.
   [[nodiscard]] static ByteLimit get_lower_bound(const Layout& layout, const OwnQuota& own) {
     const std::uint64_t max_pinned_count =
-        layout.parameters.pin_plane_count == 0 ? 0 : layout.geometry.segment_count / 2;
+        layout.parameters.pin_plane_count == 0 ? 0 : layout.get_segment_count() / 2;
     return {compute_quota_bytes(layout, own, max_pinned_count), tenant_format::kMaxCount};
   }
 
@@ -60,7 +60,7 @@ struct ByteLimit {
   // At least one segment is left for the other tenants.
   [[nodiscard]] static std::int64_t compute_quota_bytes(const Layout& layout, const OwnQuota& own,
                                                         std::uint64_t pinned_count) {
-    const std::uint64_t total_count = layout.geometry.segment_count;
+    const std::uint64_t total_count = layout.get_segment_count();
     const auto count =
         static_cast<std::int64_t>(total_count - pinned_count - layout.levels->get_segment_count());
     const std::uint64_t percent = own.max_bytes != 0 ? 100 : layout.parameters.tenant_quota_percent;

@@ -81,7 +81,7 @@ void TenantAccounts::update_budgets(TenantAccount& account, const TenantTable::C
   account.large_block_budget.store(compute_byte_budget(segment_bytes), kRelaxed);
   account.key_budget.store(
       compute_budget(max_key_count - total.key_count,
-                     max_key_count / (kKeyOvershootDivisor * layout_.geometry.port_count) + 1),
+                     max_key_count / (kKeyOvershootDivisor * layout_.get_usable_port_count()) + 1),
       kRelaxed);
   account.may_insert.store(!has_limits() || total.key_count < max_key_count, kRelaxed);
   account.update_epoch.store(sections_.get_node_epoch(), kRelaxed);

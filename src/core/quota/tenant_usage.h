@@ -37,7 +37,7 @@ struct TenantUsage {
   // Returns the larger of its shares of the pool's bytes and of the index.
   [[nodiscard]] double get_share(const Layout& layout) const {
     const double bytes = std::abs(block_bytes) + std::abs(tail_bytes) + std::abs(pending_bytes);
-    return std::max(bytes / (layout.data_end - layout.data_begin),
+    return std::max(bytes / layout.get_data_bytes(),
                     static_cast<double>(std::abs(key_count)) / layout.levels->get_capacity());
   }
 

@@ -90,7 +90,8 @@ void PageUsage::initialize_segment(SegmentId segment, std::uint64_t page_segment
 // counts the page segments that the rack has claimed. Every load consults it, in the round trip
 // that loads the usage word.
 void PageUsage::report_insert(PoolRange block, std::uint64_t key_hash) {
-  const std::uint64_t entry_index = reduce_to_range(key_hash, layout_.load_history_entry_count);
+  const std::uint64_t entry_index = reduce_to_range(
+      key_hash, layout_.get_segment_count() * layout_.load_history_entries_per_segment);
   std::array<WordOperation, 3> loads{
       {{.offset = layout_.get_usage_offset(layout_.get_segment_id(block.offset))},
        {.offset = layout_.load_history},
@@ -111,7 +112,7 @@ void PageUsage::report_insert(PoolRange block, std::uint64_t key_hash) {
 // has at least two. A sample by key hash would leave the same pages out of every pass.
 bool PageUsage::is_history_sample(PoolRange block) const {
   const std::uint64_t interval_bytes =
-      2 * (layout_.data_end - layout_.data_begin) / layout_.load_history_entry_count;
+      2 * layout_.geometry.get_segment_bytes() / layout_.load_history_entries_per_segment;
   const std::uint64_t begin = to_integer(block.offset);
   return round_up(begin, interval_bytes) < begin + block.size;
 }

@@ -44,8 +44,7 @@ SpaceEstimate::SpaceEstimate(const Layout& layout, SegmentTable& table, std::uin
   reserved_count_ = count_reserved_segments(count);
   // Cleaning takes a grace period, so it runs ahead of demand: of one node that loads at the
   // registry's rate, and of many nodes that each claim a segment at the same time.
-  const std::uint64_t node_count =
-      layout.parameters.node_count * count / layout.geometry.segment_count;
+  const std::uint64_t node_count = layout.get_node_count() * count / layout.get_segment_count();
   target_count_ = std::max(count / 32 + 1, std::min(node_count / 2, count / 8));
   for (const SegmentState& state : sample_) {
     if (holds_values(state)) {
@@ -63,7 +62,7 @@ SpaceEstimate::SpaceEstimate(const Layout& layout, SegmentTable& table, std::uin
 bool SpaceEstimate::can_race_into_reserve() const {
   const double margin_count = get_spare_count() - 2 * reserved_count_;
   return is_complete() || margin_count <= 0 ||
-         scale_count(margin_count) <= layout_.geometry.port_count;
+         scale_count(margin_count) <= layout_.get_usable_port_count();
 }
 
 // The rate of cleaning is proportional to the spare segments, each of which is retired for a grace

@@ -33,9 +33,7 @@ class SpaceEstimate {
                 std::pmr::memory_resource* memory = std::pmr::get_default_resource());
 
   [[nodiscard]] std::uint64_t get_seed() const { return seed_; }
-  [[nodiscard]] bool is_complete() const {
-    return sample_.size() == layout_.geometry.segment_count;
-  }
+  [[nodiscard]] bool is_complete() const { return sample_.size() == layout_.get_segment_count(); }
   [[nodiscard]] std::span<const SegmentState> get_sample() const { return sample_; }
   [[nodiscard]] std::span<SegmentState> get_sample() { return sample_; }
   // Whether so few segments are free that a cleaner should look for a victim.
@@ -53,7 +51,7 @@ class SpaceEstimate {
   // Pins may take half of the segments that hold no values, and never the reserve.
   // `new_pin_count` is in segments of the whole pool.
   [[nodiscard]] bool permits_pins(double new_pin_count) const {
-    const double count = new_pin_count * sample_.size() / layout_.geometry.segment_count;
+    const double count = new_pin_count * sample_.size() / layout_.get_segment_count();
     return get_spare_count() - count >= std::max(pinned_count_ + count, reserved_count_);
   }
   // Whether writers that rely on this estimate at the same time could together take the reserve.
@@ -92,7 +90,7 @@ class SpaceEstimate {
     return free_count_ + retired_count_ + page_count_;
   }
   [[nodiscard]] std::uint64_t scale_count(double count) const {
-    return static_cast<std::uint64_t>(count * layout_.geometry.segment_count / sample_.size());
+    return static_cast<std::uint64_t>(count * layout_.get_segment_count() / sample_.size());
   }
   [[nodiscard]] bool is_worth_cleaning(const SegmentState& state) const;
 

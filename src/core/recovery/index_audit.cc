@@ -25,19 +25,19 @@ IndexAudit::IndexAudit(Port& port, const Layout& layout, SegmentTable& table,
       sections_(sections, sections.claim_slot()),
       damage_(damage),
       unscanned_(table.take_unscanned()),
-      tallies_(layout.geometry.segment_count) {
+      tallies_(layout.get_segment_count()) {
   for (const Segment& segment : unscanned_) {
-    tallies_[to_integer(segment.id)].is_unscanned = true;
+    get_tally(segment.id).is_unscanned = true;
   }
   table.reset_garbage(unscanned_);
   // The counts are loaded before the prefixes, so that none includes a block past its prefix.
   const auto store_count = [&](const SegmentState& state) {
-    tallies_[to_integer(state.id)].generation = state.get_summary().generation;
-    tallies_[to_integer(state.id)].garbage_bytes = state.garbage_bytes;
+    get_tally(state.id).generation = state.get_summary().generation;
+    get_tally(state.id).garbage_bytes = state.garbage_bytes;
   };
   table.visit_all(store_count);
   table.visit_all([&](const SegmentState& state) {
-    Tally& tally = tallies_[to_integer(state.id)];
+    Tally& tally = get_tally(state.id);
     tally.kind = state.get_kind();
     tally.may_gain_links = state.permission.is_writable && has_label(state.permission, kCopyLabel);
     if (RACKPOOL_MUTANT(skip_open_segments_in_audit) && state.permission.is_writable) return;
@@ -48,6 +48,12 @@ IndexAudit::IndexAudit(Port& port, const Layout& layout, SegmentTable& table,
     if (state.permission.is_writable && has_label(state.permission, 0)) awaited_.push_back({state});
   });
   if (RACKPOOL_MUTANT(load_garbage_after_prefix)) table.visit_all(store_count);
+}
+
+// A segment that the pool has gained during the audit was free at its start.
+IndexAudit::Tally& IndexAudit::get_tally(SegmentId id) {
+  if (to_integer(id) >= tallies_.size()) tallies_.resize(layout_.get_segment_count());
+  return tallies_[to_integer(id)];
 }
 
 // The first change may belong to a sealing that began before the audit, but the second cannot.
@@ -61,7 +67,7 @@ bool IndexAudit::poll_open_segments() {
     AwaitedSegment& segment = awaited_[index];
     const Permission permission = Permission::decode(loads[index].result);
     if (std::exchange(segment.permission, permission) != permission) ++segment.change_count;
-    tallies_[to_integer(segment.id)].sealed_bytes =
+    get_tally(segment.id).sealed_bytes =
         std::min(permission.sealed_bytes, layout_.geometry.get_segment_bytes());
   }
   std::erase_if(awaited_, [](const AwaitedSegment& segment) {
@@ -92,7 +98,7 @@ void IndexAudit::count_slot(PoolOffset offset, Slot slot) {
     slot = TransactionTable(port_, layout_).resolve_slot(sections_, offset, slot);
   if (!slot.is_in_bounds(layout_)) return;
   const SegmentId id = layout_.get_segment_id(slot.get_offset());
-  Tally& tally = tallies_[to_integer(id)];
+  Tally& tally = get_tally(id);
   if (slot.is_tentative() && tally.is_unscanned) {
     if (RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) return;
     repairs_.push_back(make_slot_clear(offset, slot.get_word(), layout_.get_empty_word(offset)));
@@ -121,7 +127,7 @@ void IndexAudit::verify_headers() {
     // A flipped bit may have changed the slot's kind, and only a page may be erased.
     if (!probe)
       probe = parse_key(layout_, ObjectKind::value, slot.get_offset(), loads[index].output);
-    Tally& tally = tallies_[to_integer(layout_.get_segment_id(slot.get_offset()))];
+    Tally& tally = get_tally(layout_.get_segment_id(slot.get_offset()));
     if (probe && is_slot_of_key(layout_, *probe, offset) && probe->get_kind() == slot.get_kind()) {
       // A stray store may have changed the label.
       tally.kind = probe->get_kind();
@@ -143,8 +149,8 @@ void IndexAudit::verify_headers() {
 
 // A block that is unlinked during the audit is in the current count, and may or may not be in
 // `linked_bytes`. The current count thus gives a lower bound, and the initial one an upper bound.
-IndexAudit::Correction IndexAudit::compute_correction(const SegmentState& state) const {
-  const Tally& tally = tallies_[to_integer(state.id)];
+IndexAudit::Correction IndexAudit::compute_correction(const SegmentState& state) {
+  const Tally& tally = get_tally(state.id);
   if (state.permission.holds_index()) return {};
   if (RACKPOOL_MUTANT(skip_garbage_correction) && !tally.is_unscanned) return {};
   // The segment has been cleaned meanwhile.
@@ -167,21 +173,20 @@ IndexAudit::Correction IndexAudit::compute_correction(const SegmentState& state)
 IndexAudit::Findings IndexAudit::finish_audit() {
   for (Segment& segment : unscanned_) {
     Permission permission = segment.permission;
-    permission.label = get_label(tallies_[to_integer(segment.id)].kind, kUnscannedLabel);
+    permission.label = get_label(get_tally(segment.id).kind, kUnscannedLabel);
     if (permission != segment.permission) table_.change_permission(segment, permission);
   }
   std::vector<BoundDestination> bound_destinations;
   std::erase_if(unscanned_, [&](const Segment& segment) {
     if (segment.get_kind() != ObjectKind::value || RACKPOOL_MUTANT(skip_cleaning_resumption) ||
-        tallies_[to_integer(segment.id)].linked_bytes == 0)
+        get_tally(segment.id).linked_bytes == 0)
       return false;
     const std::optional<SegmentId> victim = table_.load_victim(segment.id);
     if (victim) bound_destinations.push_back({segment, *victim});
     return victim.has_value();
   });
   table_.close_segments(unscanned_);
-  for (const Segment& segment : awaited_)
-    tallies_[to_integer(segment.id)].has_unsealed_blocks = true;
+  for (const Segment& segment : awaited_) get_tally(segment.id).has_unsealed_blocks = true;
   std::vector<SegmentId> due;
   std::vector<Garbage> garbage;
   std::vector<Garbage> uncertain;

@@ -61,7 +61,8 @@ class IndexAudit {
 
   void count_slot(PoolOffset offset, Slot slot);
   void verify_headers();
-  [[nodiscard]] Correction compute_correction(const SegmentState& state) const;
+  [[nodiscard]] Correction compute_correction(const SegmentState& state);
+  [[nodiscard]] Tally& get_tally(SegmentId id);
 
   Port& port_;
   const Layout& layout_;

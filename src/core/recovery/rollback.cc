@@ -140,7 +140,7 @@ void clear_tentative_slots(Port& port, const Layout& layout, SectionStack& secti
       return true;
     });
   } else {
-    std::vector<bool> is_listed(layout.geometry.segment_count);
+    std::vector<bool> is_listed(layout.geometry.get_segment_capacity());
     for (const Segment& segment : segments) is_listed[to_integer(segment.id)] = true;
     scan_index(
         port, layout, [](std::uint64_t word) { return Slot(word).is_tentative(); },

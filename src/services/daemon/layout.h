@@ -27,6 +27,10 @@ struct ProcessLayout {
   [[nodiscard]] std::filesystem::path get_config_link() const {
     return directory / "process.config";
   }
+  // Of node 0, if `rackpool up` has started all nodes on this machine.
+  [[nodiscard]] std::filesystem::path get_up_marker_file() const {
+    return directory / "process.up";
+  }
   [[nodiscard]] std::filesystem::path get_settings_file() const {
     return directory / "settings.toml";
   }
@@ -65,6 +69,7 @@ struct ProcessLayout {
     return {get_log_file(),
             get_unit_link(),
             get_config_link(),
+            get_up_marker_file(),
             get_settings_file(),
             get_control_socket(),
             get_snapshotter_socket(),
@@ -92,6 +97,10 @@ struct RackLayout {
   // Replaces the marker file when `down` has kept containerd's snapshots.
   [[nodiscard]] std::filesystem::path get_stopped_marker_file() const {
     return get_nodes_directory() / "rackpool.stopped";
+  }
+  // See HostRecord. A node that stops after its deletion releases its id.
+  [[nodiscard]] std::filesystem::path get_host_file() const {
+    return get_nodes_directory() / "rackpool.host";
   }
   // See DiskReserve.
   [[nodiscard]] std::filesystem::path get_reserve_file() const {

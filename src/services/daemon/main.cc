@@ -22,10 +22,12 @@
 #include "core/base/standard_descriptors.h"
 #include "core/base/units.h"
 #include "core/node/access.h"
+#include "core/node/node_ids.h"
 #include "core/page_cache/pool_properties.h"
 #include "services/daemon/client.h"
 #include "services/daemon/disk_reserve.h"
 #include "services/daemon/gateway_metrics.h"
+#include "services/daemon/host_record.h"
 #include "services/daemon/http_server.h"
 #include "services/daemon/image_handlers.h"
 #include "services/daemon/metric_sources.h"
@@ -217,14 +219,23 @@ class Daemon {
   }
 
   // The process exits afterwards, so the mutex stays locked.
-  void leave_rack() {
+  void leave_rack(bool has_claim) {
     // An attempt to join a pool file marks it as in use, which only a leave undoes. One over TCP
     // marks nothing, and may take seconds.
     if (settings_.pool_address.empty() &&
         ::access((location_.rack_directory / "pool.address").c_str(), F_OK) != 0) {
       join_attempt_mutex_.lock();
     }
-    if (join_state_ == JoinState::joined) node_.leave();
+    if (join_state_ == JoinState::joined) {
+      if (has_claim &&
+          ::access(RackLayout{location_.rack_directory}.get_host_file().c_str(), F_OK) != 0 &&
+          errno == ENOENT) {
+        std::ignore = node_.open_session(Duration()).and_then([this](Session session) {
+          return release_node_id(session, node_.get_id());
+        });
+      }
+      node_.leave();
+    }
     if (host_supervisor_) host_supervisor_->record_departure(node_.get_id());
   }
 
@@ -366,6 +377,15 @@ class Daemon {
   HandlerTable handlers_;
 };
 
+NodeClaim load_claim(const RackLayout& rack, NodeId node_id) {
+  const HostRecord record = load_host_record(rack);
+  if (record.automatic_id != node_id) return {.token = record.token, .is_forced = true};
+  return {.token = record.token, .on_refused = [rack, node_id] {
+            if (const HostRecord latest = load_host_record(rack); latest.automatic_id == node_id)
+              std::ignore = save_host_record(rack, {latest.token}, /*is_durable=*/false);
+          }};
+}
+
 Status run_daemon(const RackLayout& rack, NodeId node_id) {
   RACKPOOL_TRY(reserve_standard_descriptors());
   const FileDescriptor stop_signal = block_stop_signals();
@@ -390,11 +410,12 @@ Status run_daemon(const RackLayout& rack, NodeId node_id) {
                                  .accept_new_pool = true,
                                  .logs_fences = true,
                                  .on_event = handle_event};
-  RACKPOOL_ASSIGN(node, detail::Access::create_node(join_options));
+  const NodeClaim claim = load_claim(rack, node_id);
+  RACKPOOL_ASSIGN(node, detail::Access::create_node(join_options, claim));
   Daemon daemon(std::move(node), location, layout, settings);
   daemon.start_joining(join_options);
   const Status status = daemon.serve_requests(stop_signal);
-  daemon.leave_rack();
+  daemon.leave_rack(claim.token != 0);
   exit_with_status(layout, status);
 }
 

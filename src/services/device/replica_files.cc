@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <set>
 
+#include "core/base/cgroup_limit.h"
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/units.h"
@@ -14,7 +15,6 @@
 #include "core/fabric/pool_file/session_record.h"
 #include "core/fabric/transport/local/device_files.h"
 #include "core/layout/layout.h"
-#include "services/support/cgroup_limit.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 

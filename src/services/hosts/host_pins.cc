@@ -20,7 +20,7 @@ Result<HostPins> HostPins::open(const std::filesystem::path& pool_file) {
 }
 
 std::uint64_t HostPins::load_host_token(NodeId node_id) const {
-  if (to_integer(node_id) >= layout_.parameters.node_count) return 0;
+  if (to_integer(node_id) >= layout_.parameters.node_capacity) return 0;
   const std::uint64_t position =
       fabric_->get_layout().get_position(layout_.pin_hosts + to_integer(node_id) * kWordBytes);
   return PinTable::decode_host_word(fabric_->load_word(position));
@@ -63,7 +63,7 @@ Status HostPins::release_pins_of_fenced_hosts() const {
     return {};
   std::vector<NodeId> node_ids;
   const std::vector<PortLine> lines = fabric_->load_port_lines();
-  for (std::uint32_t id = 0; id < layout_.parameters.node_count; ++id) {
+  for (std::uint32_t id = 0; id < layout_.parameters.node_capacity; ++id) {
     if (lines[id].get_port().is_free() && has_pins_of_fenced_host(NodeId{id}))
       node_ids.push_back(NodeId{id});
   }

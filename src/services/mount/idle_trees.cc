@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "services/support/cgroup_limit.h"
-#include "services/support/host_memory.h"
+#include "core/base/cgroup_limit.h"
+#include "core/base/host_memory.h"
 
 namespace rackpool::mount {
 namespace {

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "core/base/cgroup_limit.h"
 #include "core/base/errors.h"
 #include "core/base/hash.h"
 #include "core/base/text_list.h"
@@ -15,7 +16,6 @@
 #include "services/device/reset_counter.h"
 #include "services/device/shard_host.h"
 #include "services/pool_process/device_server.h"
-#include "services/support/cgroup_limit.h"
 #include "services/support/files.h"
 
 namespace rackpool::device {

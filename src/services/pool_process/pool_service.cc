@@ -38,9 +38,8 @@ Result<std::unique_ptr<PoolService>> PoolService::open(const std::filesystem::pa
   PoolService& self = *service;
   // This throws if threads are exhausted, so it precedes the file's in-use mark.
   self.storage_checker_.start("pool-storage", ThreadPriority::normal, [&self] {
-    // It records an error for the commands that report it.
-    if (self.has_session_.load()) std::ignore = self.session_->check_storage();
-    return std::chrono::seconds(1);
+    return self.has_session_.load() ? self.session_->maintain_storage(*self.mapping_)
+                                    : FileGrower::kPollInterval;
   });
   RACKPOOL_ASSIGN(session, WriteSession::begin(self.file_, prepare_file));
   self.session_ = std::move(session);
@@ -93,7 +92,8 @@ Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_reco
   }
   holder = {incarnation, socket};
   if (const Result<Layout> layout = Layout::parse(device.get_geometry());
-      layout && faults.has_inherited_delay(node_id, predecessor, layout->parameters.node_count)) {
+      layout &&
+      faults.has_inherited_delay(node_id, predecessor, layout->parameters.node_capacity)) {
     std::ignore = faults.apply_fault(LinkFault::delay, {});
     executor_.set_faults(node_id, faults);
   }

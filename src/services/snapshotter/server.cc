@@ -11,13 +11,13 @@
 #include <future>
 #include <thread>
 
+#include "core/base/cgroup_limit.h"
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "services/snapshotter/image_proxy.h"
 #include "services/snapshotter/lazy_services.h"
 #include "services/snapshotter/snapshot_service.h"
-#include "services/support/cgroup_limit.h"
 #include "services/support/files.h"
 #include "services/support/resource_wait.h"
 

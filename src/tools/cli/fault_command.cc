@@ -115,9 +115,8 @@ class FaultCommand : public Command {
     RACKPOOL_ASSIGN(inspector, settings_.open_inspector(options));
     RACKPOOL_ASSIGN(status, inspector.get_status());
     bool has_target = false;
-    const std::uint32_t id_count = status.options.node_count + status.options.application_count;
-    for (std::uint32_t index = 0; index < id_count; ++index) {
-      const NodeId id{index};
+    RACKPOOL_ASSIGN(node_ids, detail::Access::list_node_ids(inspector));
+    for (const NodeId id : node_ids) {
       if (!targets_all_nodes_ && id != options.node_id) continue;
       const bool heals_all = fault == LinkFault::heal && targets_all_nodes_;
       if (!heals_all && std::ranges::count(status.nodes, id, &NodeStatus::id) == 0) {

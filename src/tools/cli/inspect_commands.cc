@@ -23,14 +23,17 @@ class StatusCommand : public Command {
 
   Result<int> run_command(const GlobalOptions& options) override {
     const daemon::RackLayout rack{options.rack_directory};
-    const Result<PoolStatus> status =
-        settings_.open_inspector(options).and_then(&Inspector::get_verified_status);
+    Result<Inspector> inspector = settings_.open_inspector(options);
+    const Result<PoolStatus> status = inspector.and_then(&Inspector::get_verified_status);
     // The devices explain why a pool is unavailable.
     const std::optional<device::DeviceSetStatus> devices = settings_.query_devices(options);
     if (prints_json_ && (status || devices)) {
       std::cout << format_status_json(rack, status ? &*status : nullptr, devices);
     } else {
-      if (status) std::cout << format_pool_summary(*status) << '\n';
+      if (status) {
+        const IndexUsage index = inspector->estimate_index_usage().value_or(IndexUsage{});
+        std::cout << format_pool_summary(*status) << format_growth_advice(*status, index) << '\n';
+      }
       if (devices) std::cout << format_device_table(rack, *devices) << '\n';
       if (status) std::cout << format_node_table(rack, status->nodes);
     }

@@ -12,6 +12,7 @@
 #include "core/base/standard_descriptors.h"
 #include "core/base/units.h"
 #include "services/daemon/client.h"
+#include "services/daemon/host_record.h"
 #include "tools/cli/command.h"
 #include "tools/cli/forwarded_commands.h"
 #include "tools/rack/process.h"
@@ -113,6 +114,8 @@ Status check_no_empty_option_value(const std::vector<std::string>& arguments) {
 
 // On a machine that runs some of a rack's nodes, the default is the first of those.
 NodeId get_default_node(const daemon::RackLayout& rack) {
+  if (const std::optional<NodeId> node_id = daemon::load_host_record(rack).automatic_id)
+    return *node_id;
   if (daemon::check_node_exists(rack, NodeId{0}) &&
       !rack::is_process_retired(rack.get_node(NodeId{0})))
     return NodeId{0};

@@ -4,6 +4,7 @@
 
 #include "core/base/units.h"
 #include "core/fabric/transport/tcp/credentials.h"
+#include "core/node/node_ids.h"
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"
 #include "tools/cli/settings_options.h"
@@ -96,7 +97,10 @@ class ProcessCommand : public Command {
 
   Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(settings, settings_.load_settings());
-    if (options.has_explicit_node) settings.node_id = static_cast<std::uint32_t>(options.node_id);
+    if (options.has_explicit_node) {
+      settings.node_id = static_cast<std::uint32_t>(options.node_id);
+      settings.explicit_keys.insert("node.id");
+    }
     const auto mode = is_detached_ ? rack::StartMode::detached : rack::StartMode::foreground;
     const std::string id_file = options.has_explicit_node ? "" : settings_.get_settings_file();
     RACKPOOL_TRY(kScope == daemon::kPoolScope
@@ -130,13 +134,30 @@ class FormatCommand : public Command {
 
 class LeaveCommand : public Command {
  public:
+  void add_options(CLI::App& parser) override {
+    parser.add_flag("--release", releases_id_,
+                    "Also free the node's id for another host. With --node, it works on any host");
+    settings_.add_options(parser, daemon::kInspectScope);
+  }
+
   Result<int> run_command(const GlobalOptions& options) override {
     const daemon::RackLayout rack{options.rack_directory};
-    RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
-    RACKPOOL_TRY(rack::stop_node(rack, options.node_id));
-    RACKPOOL_TRY(rack::persist_unused_pool(rack));
+    const Status existence = daemon::check_node_exists(rack, options.node_id);
+    if (!releases_id_ || !options.has_explicit_node) RACKPOOL_TRY(existence);
+    if (existence) RACKPOOL_TRY(rack::stop_node(rack, options.node_id));
+    if (releases_id_) {
+      RACKPOOL_TRY(settings_.modify_pool(options, [&](Node& node) {
+        return node.open_session().and_then(
+            [&](Session session) { return release_node_id(session, options.node_id); });
+      }));
+    }
+    if (existence) RACKPOOL_TRY(rack::persist_unused_pool(rack));
     return 0;
   }
+
+ private:
+  SettingsOptions settings_;
+  bool releases_id_ = false;
 };
 
 class CredentialsCommand : public Command {

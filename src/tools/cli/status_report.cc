@@ -185,6 +185,20 @@ std::string format_pool_summary(const PoolStatus& status) {
   return format_table(rows);
 }
 
+std::string format_growth_advice(const PoolStatus& status, const IndexUsage& index) {
+  std::string text;
+  const auto advise = [&](std::uint64_t used, std::uint64_t capacity, std::string_view subject,
+                          std::string_view flag) {
+    if (used <= capacity / 5 * 4) return;
+    text += fmt::format("{} is {} full; grow it with 'rackpool resize {}'\n", subject,
+                        format_percentage(used, capacity), flag);
+  };
+  advise(daemon::PoolTotals(status).value_bytes, status.capacity_bytes, "The pool", "--pool-size");
+  advise(index.value_count + index.page_count, status.options.index_capacity, "The index",
+         "--index-capacity");
+  return text;
+}
+
 std::string format_node_table(const daemon::RackLayout& rack, std::span<const NodeStatus> nodes) {
   std::vector<TableRow> rows{
       {"NODE", "STATE", "PID", "INCARNATION", "LAG", "VALUES", "PAGES", "RECLAIM", "HIT RATIO"}};

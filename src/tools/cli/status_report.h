@@ -11,6 +11,8 @@ namespace rackpool::cli {
 
 // Lines about the whole pool.
 [[nodiscard]] std::string format_pool_summary(const PoolStatus& status);
+// A line for the pool and for its index, if that is as full as the alerts allow.
+[[nodiscard]] std::string format_growth_advice(const PoolStatus& status, const IndexUsage& index);
 // One row for each of `nodes`, under a header.
 [[nodiscard]] std::string format_node_table(const daemon::RackLayout& rack,
                                             std::span<const NodeStatus> nodes);

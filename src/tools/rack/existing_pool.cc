@@ -27,14 +27,19 @@ Status check_pool_matches(const daemon::RackLayout& rack, daemon::Settings setti
   }
   daemon::Settings actual = settings;
   actual.pool = existing;
-  // A pool's size is rounded down to whole segments.
-  const std::uint64_t pool_bytes =
-      settings.pool.pool_bytes / existing.segment_bytes * existing.segment_bytes;
-  if (pool_bytes == existing.pool_bytes ||
-      pool_bytes == load_initial_pool_bytes(settings.pool_file.empty() ? rack.directory / "pool"
-                                                                       : settings.pool_file)) {
-    settings.pool.pool_bytes = existing.pool_bytes;
-  }
+  const PoolOptions initial =
+      load_initial_pool_options(settings.pool_file.empty() ? rack.directory / "pool"
+                                                           : settings.pool_file)
+          .value_or(existing);
+  // A setting may name any size that the pool has had. A migration can have shrunk it.
+  const auto accept_earlier_size = [&](auto size, std::uint64_t unit = 1) {
+    const auto [lowest, highest] = std::minmax(initial.*size, existing.*size);
+    if (const auto value = settings.pool.*size / unit * unit; value >= lowest && value <= highest)
+      settings.pool.*size = existing.*size;
+  };
+  accept_earlier_size(&PoolOptions::pool_bytes, existing.segment_bytes);
+  accept_earlier_size(&PoolOptions::node_count);
+  accept_earlier_size(&PoolOptions::index_capacity);
   daemon::Settings defaults;
   const auto expected_fields = daemon::list_setting_fields(settings);
   const auto actual_fields = daemon::list_setting_fields(actual);
@@ -49,12 +54,16 @@ Status check_pool_matches(const daemon::RackLayout& rack, daemon::Settings setti
         value == actual_fields[index].format_value()) {
       continue;
     }
+    const bool can_grow =
+        field.key == "pool.size" || field.key == "pool.nodes" || field.key == "pool.index_capacity";
     return make_error(
         ErrorCode::invalid_argument,
-        concatenate(field.flag, " (", field.key, ") is ", describe_value(field),
-                    ", but the existing pool has ", describe_value(actual_fields[index]),
-                    ", which is fixed at creation; omit the setting, or move the values to a new "
-                    "pool with 'rackpool export' and 'rackpool import'"));
+        concatenate(
+            field.flag, " (", field.key, ") is ", describe_value(field),
+            ", but the existing pool has ", describe_value(actual_fields[index]),
+            can_grow ? ", which only 'rackpool resize' can raise" : ", which is fixed at creation",
+            "; omit the setting, or move the values to a new pool with 'rackpool export' "
+            "and 'rackpool import'"));
   }
   return {};
 }

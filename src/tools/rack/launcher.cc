@@ -9,13 +9,16 @@
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/parallel.h"
+#include "core/node/access.h"
 #include "core/pool/attached_nodes.h"
 #include "services/daemon/client.h"
+#include "services/daemon/host_record.h"
 #include "services/daemon/pool_status.h"
 #include "services/support/files.h"
 #include "tools/rack/device_launcher.h"
 #include "tools/rack/existing_pool.h"
 #include "tools/rack/listen_address.h"
+#include "tools/rack/node_id.h"
 #include "tools/rack/pool_conversion.h"
 #include "tools/rack/pool_selection.h"
 #include "tools/rack/process.h"
@@ -134,13 +137,26 @@ Result<std::string> get_node_address(const std::string& first_address, std::uint
   return concatenate(address.host, ":", address.port == 0 ? 0 : address.port + node_id);
 }
 
+// `settings` are those of node 0.
+Status create_node_files(RackChange& change, Settings settings, NodeId node_id) {
+  settings.node_id = static_cast<std::uint32_t>(node_id);
+  RACKPOOL_ASSIGN(metrics_address, get_node_address(settings.metrics_address, settings.node_id));
+  settings.metrics_address = metrics_address;
+  for (std::string& address : settings.gateway.addresses) {
+    RACKPOOL_ASSIGN(node_address, get_node_address(address, settings.node_id));
+    address = node_address;
+  }
+  return change.create_process_files(change.get_rack().get_node(node_id), settings);
+}
+
 // A pool stores the faults of its links, which would otherwise outlast the rack that got them. If
 // the pool cannot be reached, the nodes report that.
-void heal_all_links(const RackLayout& rack, const PoolOptions& options) {
+void heal_all_links(const RackLayout& rack) {
   Result<Inspector> inspector = Inspector::open({rack.directory});
   if (!inspector) return;
-  for (std::uint32_t id = 0; id < options.node_count + options.application_count; ++id) {
-    if (!inspector->inject_fault(NodeId{id}, LinkFault::heal)) return;
+  for (const NodeId id :
+       detail::Access::list_node_ids(*inspector).value_or(std::vector<NodeId>())) {
+    if (!inspector->inject_fault(id, LinkFault::heal)) return;
   }
 }
 
@@ -179,23 +195,15 @@ Status start_all_processes(RackChange& change, Settings settings) {
   RACKPOOL_TRY(resolve_device_settings(rack, settings, /*reads_address_list=*/false));
   RACKPOOL_ASSIGN(options, settings.device_count == 1 ? start_single_device(change, settings)
                                                       : launch_all_devices(change, settings));
-  if (!change.has_created_pool()) heal_all_links(rack, options);
+  if (!change.has_created_pool()) heal_all_links(rack);
   // The settings file may be that of a rack on several machines.
   settings.pool_address.clear();
-  const std::string first_metrics_address = settings.metrics_address;
-  const std::vector<std::string> first_gateway_addresses = settings.gateway.addresses;
+  // These nodes claim no ids, so that a pool outlives their rack without any.
+  ::unlink(rack.get_host_file().c_str());
   std::vector<NodeId> node_ids;
-  for (std::uint32_t id = 0; id < options.node_count; ++id) {
-    RACKPOOL_ASSIGN(metrics_address, get_node_address(first_metrics_address, id));
-    settings.metrics_address = metrics_address;
-    for (std::size_t index = 0; index < first_gateway_addresses.size(); ++index) {
-      RACKPOOL_ASSIGN(address, get_node_address(first_gateway_addresses[index], id));
-      settings.gateway.addresses[index] = address;
-    }
-    settings.node_id = id;
-    RACKPOOL_TRY(
-        change.create_process_files(rack.get_node(node_ids.emplace_back(NodeId{id})), settings));
-  }
+  for (std::uint32_t id = 0; id < options.node_count; ++id)
+    RACKPOOL_TRY(create_node_files(change, settings, node_ids.emplace_back(NodeId{id})));
+  RACKPOOL_TRY(daemon::write_private_file(rack.get_node(NodeId{0}).get_up_marker_file(), ""));
   return spawn_nodes(rack, node_ids, daemon::JoinState::joined);
 }
 
@@ -227,6 +235,7 @@ Status launch_node(RackChange& change, const Settings& settings, StartMode mode,
   RACKPOOL_TRY(settings.pool_address.empty() ? select_local_pool(rack, settings)
                                              : select_remote_pool(rack, settings, remote_status));
   RACKPOOL_TRY(change.create_process_files(rack.get_node(node_id), settings));
+  if (settings.explicit_keys.contains("node.id")) record_explicit_id(rack, node_id);
   if (mode == StartMode::detached)
     return spawn_nodes(rack, {&node_id, 1}).map([&] { record_id_file(rack, node_id, id_file); });
   record_id_file(rack, node_id, id_file);
@@ -239,6 +248,35 @@ Status change_rack(const RackLayout& rack, const std::function<Status(RackChange
   Status status = catch_exceptions([&] { return start(change); });
   if (!status) change.roll_back();
   return status;
+}
+
+// Unless `has_id`, the node takes a free one. It clears `has_id` if the node finds that its
+// automatic id is no longer its own.
+Status start_node_with_id(const RackLayout& rack, Settings settings, StartMode mode,
+                          const fs::path& id_file, bool& has_id) {
+  // Outside the lock, because a silent pool process delays it by seconds.
+  Result<std::optional<PoolStatus>> remote_status;
+  if (!settings.pool_address.empty()) remote_status = check_node_settings(rack, settings);
+  RACKPOOL_TRY(remote_status);
+  const PoolLocation location{rack.directory, settings.pool_address,
+                              settings.credentials_directory};
+  return change_rack(rack, [&](RackChange& change) -> Status {
+    if (has_id) {
+      const bool is_automatic = !settings.explicit_keys.contains("node.id");
+      if (is_automatic) record_automatic_id(rack, NodeId{settings.node_id});
+      Status status = launch_node(change, settings, mode, *remote_status, id_file);
+      has_id = !is_automatic || find_automatic_id(rack);
+      return status;
+    }
+    if (settings.pool_address.empty()) RACKPOOL_TRY(select_local_pool(rack, settings));
+    const bool had_token = daemon::load_host_record(rack).token != 0;
+    RACKPOOL_ASSIGN(node_id, claim_automatic_id(rack, location, mode == StartMode::detached));
+    settings.node_id = static_cast<std::uint32_t>(node_id);
+    Status status = launch_node(change, settings, mode, *remote_status, id_file);
+    // The rollback deletes a new token. An earlier one finds the id again.
+    if (!status && !had_token) release_own_id(location, node_id);
+    return status;
+  });
 }
 
 Status restart_if_dead(const RackLayout& rack, const ProcessLayout& layout,
@@ -300,6 +338,33 @@ Status run_supervisor(const RackLayout& rack) {
 Status start_rack(const RackLayout& rack, const Settings& settings) {
   return change_rack(rack,
                      [&](RackChange& change) { return start_all_processes(change, settings); });
+}
+
+Status start_added_nodes(const RackLayout& rack, const StartObserver& report_progress) {
+  // Few enough that their starts take no lease's share of the processors.
+  constexpr std::size_t kBatchNodeCount = 8;
+  const ProcessLayout first_node = rack.get_node(NodeId{0});
+  if (!fs::exists(first_node.get_up_marker_file())) return {};
+  RACKPOOL_ASSIGN(change, RackChange::begin(rack));
+  RACKPOOL_ASSIGN(settings, daemon::load_settings(first_node.get_settings_file()));
+  RACKPOOL_ASSIGN(status, daemon::load_pool_status({.rack_directory = rack.directory}));
+  std::vector<NodeId> node_ids;
+  for (const NodeStatus& node : std::span(status.nodes).first(status.options.node_count)) {
+    const ProcessLayout layout = rack.get_node(node.id);
+    // A migrated pool's added ids may have belonged to applications.
+    if (node.state == NodeState::live || find_process_id(layout) ||
+        (node.incarnation != Incarnation::none && fs::exists(layout.get_log_file()))) {
+      continue;
+    }
+    RACKPOOL_TRY(create_node_files(change, settings, node_ids.emplace_back(node.id)));
+  }
+  for (std::size_t first = 0; first < node_ids.size(); first += kBatchNodeCount) {
+    report_progress(first, node_ids.size());
+    const std::size_t count = std::min(kBatchNodeCount, node_ids.size() - first);
+    RACKPOOL_TRY(
+        spawn_nodes(rack, std::span(node_ids).subspan(first, count), daemon::JoinState::joined));
+  }
+  return {};
 }
 
 Status restart_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
@@ -376,13 +441,23 @@ Status start_node(const RackLayout& rack, const Settings& settings, StartMode mo
     return make_error(ErrorCode::invalid_argument,
                       "zero-copy containers (--fsdax-device) need a native pool of one device");
   }
-  // Outside the lock, because a silent pool process delays it by seconds.
-  Result<std::optional<PoolStatus>> remote_status;
-  if (!settings.pool_address.empty()) remote_status = check_node_settings(rack, settings);
-  RACKPOOL_TRY(remote_status);
-  return change_rack(rack, [&](RackChange& change) {
-    return launch_node(change, settings, mode, *remote_status, id_file);
-  });
+  Settings node_settings = settings;
+  bool has_id = settings.explicit_keys.contains("node.id");
+  if (const std::optional<NodeId> node_id = find_automatic_id(rack); node_id && !has_id) {
+    node_settings.node_id = static_cast<std::uint32_t>(*node_id);
+    has_id = true;
+  }
+  if (has_id) {
+    Status status = start_node_with_id(rack, node_settings, mode, id_file, has_id);
+    if (status || has_id) return status;
+  }
+  for (bool has_warned = false;;) {
+    Status status = start_node_with_id(rack, settings, mode, id_file, has_id);
+    if (mode == StartMode::detached || !has_error(status, ErrorCode::unavailable)) return status;
+    if (!std::exchange(has_warned, true))
+      std::cerr << "rackpool: waiting for a node id: " << status.error().describe() << '\n';
+    std::this_thread::sleep_for(kRestartInterval);
+  }
 }
 
 }  // namespace rackpool::rack

@@ -11,6 +11,7 @@
 #include <atomic>
 #include <thread>
 
+#include "core/base/cgroup_limit.h"
 #include "core/base/cores.h"
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
@@ -20,7 +21,6 @@
 #include "core/base/units.h"
 #include "core/pool/attached_nodes.h"
 #include "core/pool/stored_pool.h"
-#include "services/support/cgroup_limit.h"
 
 namespace rackpool::rack {
 namespace {

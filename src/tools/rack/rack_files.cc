@@ -242,7 +242,7 @@ Status create_process_files(const daemon::ProcessLayout& process,
 std::vector<fs::path> list_location_entries(const RackLayout& rack) {
   std::vector<fs::path> paths{rack.get_nodes_directory() / kDurabilityName,
                               rack.get_nodes_directory() / kBootName,
-                              rack.get_nodes_directory() / kIdentityName};
+                              rack.get_nodes_directory() / kIdentityName, rack.get_host_file()};
   for (const char* name : {kPoolName, kCredentialsName, kAddressName})
     paths.insert(paths.end(), {rack.get_nodes_directory() / name, rack.directory / name});
   return paths;
@@ -435,6 +435,7 @@ Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool kee
   ::unlink(rack.get_supervisor().get_lock_file().c_str());
   ::unlink(rack.get_supervisor().get_log_file().c_str());
   ::unlink(rack.get_reserve_file().c_str());
+  if (!keeps_pool) ::unlink(rack.get_host_file().c_str());
   remove_temporary_files(rack.get_nodes_directory());
   ::rename(rack.get_marker_file().c_str(), rack.get_stopped_marker_file().c_str());
   if (!keeps_pool && !has_kept_snapshots(rack)) remove_empty_directories(rack);

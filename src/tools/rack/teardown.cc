@@ -197,6 +197,7 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   // many dirty pages it would exceed kSignalTimeout.
   write_back_pool(rack.directory / "pool");
   Status removal = options.keeps_pool ? Status{} : remove_kept_pool(rack);
+  if (!options.keeps_pool) ::unlink(rack.get_host_file().c_str());
   // Nodes need the pool process in order to leave.
   RACKPOOL_TRY(resume_processes(std::span(layouts).last(1)));
   RACKPOOL_TRY(terminate_processes(nodes));

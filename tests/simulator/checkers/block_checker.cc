@@ -33,8 +33,7 @@ BlockChecker::BlockChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& 
       deadlines_(deadlines),
       layout_(layout),
       safe_epoch_(layout.safe_epoch),
-      transactions_{layout.transactions,
-                    layout.geometry.port_count * kTransactionsPerPort * kTransactionBytes},
+      transactions_{layout.transactions, layout.get_transaction_count() * kTransactionBytes},
       first_offset_(to_integer(pool.get_geometry().get_segment_offset({}))),
       lines_((to_integer(pool.get_geometry().get_end_offset()) - first_offset_) / kLineBytes) {
   pool.add_observer(*this);

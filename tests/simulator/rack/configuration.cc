@@ -57,6 +57,17 @@ void draw_pool(Random& random, Configuration& configuration) {
   configuration.links.max_revocation_time = pool.tick_interval * random.draw_below(3);
 }
 
+// The workload suits the size that was drawn, so the pool starts at most at that size.
+void draw_resize(Random& random, Configuration& configuration) {
+  PoolOptions& pool = configuration.pool;
+  configuration.format.growth_factor = 4;
+  configuration.initial_segment_count = pool.pool_bytes / pool.segment_bytes;
+  pool.pool_bytes +=
+      random.draw_between(1, configuration.initial_segment_count) * pool.segment_bytes;
+  configuration.initial_node_count =
+      random.draw_between((pool.node_count + 3) / 4, pool.node_count);
+}
+
 // The timeouts of a failover are those of the product, so the leases are too.
 void adapt_pool_to_devices(Random& random, Configuration& configuration) {
   PoolOptions& pool = configuration.pool;
@@ -213,6 +224,8 @@ Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count) {
   if (seed >= kFirstShardedSeed) draw_device_faults(random, configuration);
   draw_workload(random, configuration);
   if (configuration.device_count > 2) configuration.move_count = random.draw_from({0, 0, 10, 60});
+  if (seed % kFirstGrowthSeed >= kFirstResizeSeed && seed < kFirstShardedSeed)
+    draw_resize(random, configuration);
   return configuration;
 }
 
@@ -230,6 +243,7 @@ std::vector<std::string_view> list_features(const Configuration& configuration) 
   if (configuration.device_fault_count != 0)
     append_frequent_kinds(configuration.device_faults, kDeviceFaultNames, features);
   if (configuration.has_growth) features.emplace_back("growth");
+  if (configuration.has_resize()) features.emplace_back("resize");
   if (configuration.links.is_native) features.emplace_back("native");
   if (configuration.format.has_pins) features.emplace_back("pins");
   if (configuration.workload.has_token_group) features.emplace_back("token_group");

@@ -60,6 +60,8 @@ enum class DeviceFaultKind {
   count,
 };
 
+// From this seed on, modulo kFirstGrowthSeed, a pool of one device gains segments and nodes.
+inline constexpr std::uint64_t kFirstResizeSeed = 250'000'000;
 // The pools of the seeds from this one on have several devices.
 inline constexpr std::uint64_t kFirstShardedSeed = 1'000'000'000;
 // From this one on, nodes also map the devices.
@@ -126,6 +128,9 @@ struct Configuration {
   PoolOptions pool;
   // Every run allocates its pool, so the tables have no spare entries.
   FormatTuning format{.growth_factor = 1};
+  // Unless these are 0, the pool starts with them and grows to the sizes in `pool`.
+  std::uint64_t initial_segment_count = 0;
+  std::uint32_t initial_node_count = 0;
   Tuning tuning;
   std::size_t cache_bytes = 0;
   std::uint64_t initial_epoch = 0;
@@ -154,6 +159,7 @@ struct Configuration {
   [[nodiscard]] bool has_deadlines() const {
     return schedule.preemption_budget != Duration::zero();
   }
+  [[nodiscard]] bool has_resize() const { return initial_segment_count != 0; }
   [[nodiscard]] bool has_damage() const {
     return faults[FaultKind::wild_stores] + faults[FaultKind::plausible_damage] != 0;
   }

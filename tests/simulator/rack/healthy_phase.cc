@@ -243,8 +243,7 @@ class HealthyPhase {
         });
       }
     }
-    for (std::uint64_t index = 1; index < layout.geometry.port_count * kTransactionsPerPort;
-         ++index) {
+    for (std::uint64_t index = 1; index < layout.get_transaction_count(); ++index) {
       world_.wait_until(
           [&] { return load_word(layout.transactions + index * kTransactionBytes) >> 61 == 0; },
           "leak", [&] { return concatenate("transaction descriptor ", index, " is not free"); });

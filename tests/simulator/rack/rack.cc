@@ -87,6 +87,10 @@ void Rack::run_node(NodeProcess& process) {
     world_.deadlines.begin_join(id);
     return world_.pool.open_fabric();
   };
+  while (configuration.has_resize() && !process.is_leaving &&
+         to_integer(process.id) >= world_.get_stored_size(SizeWord::node_count)) {
+    world_.scheduler.sleep_for(world_.random.draw_duration(configuration.pool.tick_interval));
+  }
   // With several devices, the close of a crashed predecessor's connection may arrive late.
   const Duration max_conflict_time =
       world_.deadlines.get_serving_time() + configuration.pool.lease_duration;

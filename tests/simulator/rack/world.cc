@@ -12,7 +12,15 @@ namespace {
 
 Layout plan_layout(const Configuration& configuration, Random& random) {
   const std::uint64_t pool_id = random.draw_bits() | 1;
-  return plan_pool(configuration.pool, pool_id, random.draw_bits(), configuration.format)
+  PoolOptions options = configuration.pool;
+  const std::uint64_t segment_count = options.pool_bytes / options.segment_bytes;
+  if (configuration.has_resize()) {
+    options.pool_bytes = configuration.initial_segment_count * options.segment_bytes;
+    options.node_count = configuration.initial_node_count;
+  }
+  // The checkers cover the final size. Nodes rely on the size words.
+  return plan_pool(options, pool_id, random.draw_bits(), configuration.format)
+      .map([&](const Geometry& geometry) { return geometry.with_segment_count(segment_count); })
       .and_then(Layout::parse)
       .value();
 }
@@ -56,6 +64,10 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
   for (const WordFill& fill : layout.list_initial_fills()) {
     for (std::uint64_t position = 0; position < fill.bytes; position += kWordBytes)
       device.get_word(fill.offset + position).store(fill.get_word(fill.offset + position));
+  }
+  if (configuration.has_resize()) {
+    device.get_word(get_size_word_offset(layout.geometry, SizeWord::segment_count))
+        .store(encode_size_word(SizeWord::segment_count, configuration.initial_segment_count));
   }
   for (std::uint64_t bucket = 0; bucket < layout.locks.bucket_count; ++bucket) {
     device.get_word(get_last_word_of_line(layout.lock_grants + bucket * kLineBytes))
@@ -123,6 +135,11 @@ void World::wait_until(const std::function<bool()>& condition, const char* check
     if (scheduler.get_time() > deadline) recorder.report_violation(checker, description());
     scheduler.sleep_for(configuration.pool.tick_interval);
   }
+}
+
+std::uint32_t World::get_stored_size(SizeWord kind) const {
+  const PoolOffset offset = get_size_word_offset(layout.geometry, kind);
+  return decode_size_word(kind, pool.get_device().get_word(offset).load()).value();
 }
 
 void World::add_to_counter(PoolOffset offset, std::uint64_t addend) {

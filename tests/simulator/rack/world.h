@@ -19,6 +19,8 @@ struct World {
   World(const Configuration& configuration, std::ostream* trace_stream);
   ~World();
 
+  // The count of segments or nodes that a growing pool has now. It takes no step.
+  [[nodiscard]] std::uint32_t get_stored_size(SizeWord kind) const;
   // Adds to every replica of the counter at `offset`, in one step.
   void add_to_counter(PoolOffset offset, std::uint64_t addend);
 

@@ -14,20 +14,23 @@ CacheAdversary::CacheAdversary(Runtime& runtime, const Geometry& geometry, Cache
     : runtime_(runtime),
       is_enabled_(mode == CacheMode::adversarial),
       segments_begin_(geometry.get_segment_offset(SegmentId{0})),
-      segments_end_(geometry.get_end_offset()) {}
+      segment_bytes_(geometry.get_segment_bytes()),
+      segments_end_(to_integer(geometry.get_end_offset())) {}
 
 std::uint64_t CacheAdversary::choose_lines() {
   return flip_coin(2) ? kAllOnes : runtime_.get_random();
 }
 
 PoolOffset CacheAdversary::exchange_history(PoolOffset offset) {
+  segments_end_.raise_to(round_up(to_integer(offset) + 1, segment_bytes_));
   return history_[runtime_.get_random() % history_.size()].exchange(offset,
                                                                     std::memory_order_relaxed);
 }
 
 PoolRange CacheAdversary::clip_to_segments(PoolRange range) const {
-  if (range.offset < segments_begin_ || range.offset >= segments_end_) return {};
-  return {range.offset, std::min(range.size, segments_end_ - range.offset)};
+  const PoolOffset end{segments_end_.get_value()};
+  if (range.offset < segments_begin_ || range.offset >= end) return {};
+  return {range.offset, std::min(range.size, end - range.offset)};
 }
 
 PoolRange CacheAdversary::choose_speculative_range(PoolRange loaded) {

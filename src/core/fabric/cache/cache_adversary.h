@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 
+#include "core/base/monotonic_count.h"
 #include "core/base/runtime.h"
 #include "core/fabric/operations.h"
 
@@ -46,7 +47,9 @@ class CacheAdversary {
   Runtime& runtime_;
   bool is_enabled_;
   PoolOffset segments_begin_;
-  PoolOffset segments_end_;
+  std::uint64_t segment_bytes_;
+  // The pool may have grown further than any access has shown.
+  MonotonicCount segments_end_;
   std::array<std::atomic<PoolOffset>, 32> history_{};
 };
 

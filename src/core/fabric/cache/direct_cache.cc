@@ -232,7 +232,7 @@ bool load_with_baseline(const DirectCache& cache, std::span<const CachedLoad> lo
 DirectCache::DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation)
     : storage_(storage),
       memory_(device.get_address(PoolOffset{0})),
-      end_offset_(device.get_geometry().get_end_offset()),
+      end_offset_(device.get_geometry().get_capacity_end_offset()),
       port_word_(device.get_word(Geometry::get_port_offset(get_node_id(incarnation)))),
       attached_word_(PortWord{incarnation, PortState::attached}.encode()),
       load_batch_(get_vector_bytes() == 64   ? load_with_avx512

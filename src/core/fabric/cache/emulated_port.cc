@@ -22,7 +22,7 @@ EmulatedPort::EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry,
                            CacheMode cache_mode, CacheStorage storage)
     : Port(std::move(link), geometry),
       fault_word_(&kNoDirectAccess),
-      end_offset_(geometry.get_end_offset()),
+      end_offset_(geometry.get_capacity_end_offset()),
       loss_flag_(get_link().get_loss_flag()),
       storage_(std::move(storage)),
       metered_link_(get_link()),

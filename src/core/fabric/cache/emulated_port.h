@@ -16,7 +16,7 @@ class EmulatedPort final : public Port {
   EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtime,
                CacheMode cache_mode, std::size_t cache_bytes)
       : EmulatedPort(std::move(link), geometry, runtime, cache_mode,
-                     CacheStorage(cache_bytes, geometry.get_end_offset())) {}
+                     CacheStorage(cache_bytes, geometry.get_capacity_end_offset())) {}
   EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtime,
                CacheMode cache_mode, CacheStorage storage);
 
@@ -110,7 +110,7 @@ class EmulatedFabric : public Fabric {
   [[nodiscard]] PortFactory prepare_port(Runtime& runtime, CacheMode cache_mode,
                                          std::size_t cache_bytes) const final {
     const auto storage =
-        std::make_shared<CacheStorage>(cache_bytes, get_geometry().get_end_offset());
+        std::make_shared<CacheStorage>(cache_bytes, get_geometry().get_capacity_end_offset());
     return [=, &runtime](const Fabric& fabric, std::unique_ptr<Link> link) {
       return std::make_unique<EmulatedPort>(std::move(link), fabric.get_geometry(), runtime,
                                             cache_mode, std::move(*storage));

@@ -34,7 +34,7 @@ class Round {
 
   explicit Round(const Device& device)
       : memory_(device.get_address(PoolOffset{0}),
-                to_integer(device.get_geometry().get_end_offset())),
+                to_integer(device.get_geometry().get_capacity_end_offset())),
         model_(device.get_geometry()) {}
 
   // The next access does not have to follow the previous one.

@@ -52,7 +52,7 @@ Status dirty_first_pages(const PoolFile& file, std::uint64_t size) {
 }  // namespace
 
 Result<std::uint64_t> compute_control_checksum(const PoolFile& file) {
-  const Geometry& geometry = file.get_geometry();
+  RACKPOOL_ASSIGN(geometry, file.load_geometry());
   RACKPOOL_ASSIGN(checksum, compute_checksum(file, geometry.get_segment_offset(SegmentId{0})));
   std::vector<std::uint64_t> permissions(geometry.segment_count);
   RACKPOOL_TRY(file.read_words(geometry.get_permission_offset(SegmentId{0}), permissions));
@@ -67,7 +67,8 @@ Result<std::uint64_t> compute_control_checksum(const PoolFile& file) {
 }
 
 Result<std::uint64_t> compute_pool_checksum(const PoolFile& file) {
-  return compute_checksum(file, file.get_geometry().get_end_offset());
+  RACKPOOL_ASSIGN(geometry, file.load_geometry());
+  return compute_checksum(file, geometry.get_end_offset());
 }
 
 Status rewrite_file(const PoolFile& file) {

@@ -212,8 +212,12 @@ std::string find_header_problem(const Storage& storage, PoolHeader& header) {
   if (header.checksum != compute_checksum(header) || !validate_geometry(header.geometry)) {
     return "has a damaged header (wrong checksum or geometry)";
   }
+  header.geometry = apply_growth(header.geometry, header.grown_segment_count_word);
   const PoolFileLayout layout(header.geometry);
-  if (file_bytes < layout.file_bytes) {
+  // The file may have grown between the reads of its size and of its header.
+  if (file_bytes < layout.file_bytes &&
+      (storage.device ||
+       std::cmp_less(lseek(storage.descriptor, 0, SEEK_END), layout.file_bytes))) {
     return concatenate("is truncated: it has ", file_bytes, " of ", layout.file_bytes, " bytes");
   }
   return {};
@@ -345,11 +349,15 @@ Status PoolFile::verify_trailer() const {
   const Storage storage{.descriptor = get_descriptor(), .device = device_};
   // The copy is the newer of the two if `set_pool_id` was interrupted.
   PoolHeader trailer;
-  if (!storage.read_header(PoolFileLayout(geometry_).trailer, trailer) ||
-      trailer.checksum != compute_checksum(trailer) ||
-      trailer.geometry.pool_id != geometry_.pool_id) {
-    return make_pool_file_error(
-        path_, "does not end with a copy of its header: part of its memory was lost");
+  for (Geometry geometry = geometry_;
+       !storage.read_header(PoolFileLayout(geometry).trailer, trailer) ||
+       trailer.checksum != compute_checksum(trailer) ||
+       trailer.geometry.pool_id != geometry_.pool_id;) {
+    const Geometry latest = load_geometry().value_or(geometry);
+    if (std::exchange(geometry, latest).segment_count >= latest.segment_count) {
+      return make_pool_file_error(
+          path_, "does not end with a copy of its header: part of its memory was lost");
+    }
   }
   if (!device_ || geometry_.is_native != 0) return {};
   return make_pool_file_error(path_, "is a DAX device with a pool that is not native");
@@ -404,6 +412,31 @@ std::filesystem::path PoolFile::get_real_path() const {
   if (path.ends_with(kDeletedSuffix) && !std::filesystem::exists(path, error))
     path.resize(path.size() - kDeletedSuffix.size());
   return path;
+}
+
+Result<Geometry> PoolFile::load_geometry() const {
+  std::uint64_t word = 0;
+  RACKPOOL_TRY(read_bytes(offsetof(PoolHeader, grown_segment_count_word),
+                          std::as_writable_bytes(std::span(&word, 1))));
+  return apply_growth(geometry_, word);
+}
+
+Status PoolFile::commit_segment_count(std::uint64_t segment_count) const {
+  RACKPOOL_ASSIGN(geometry, load_geometry());
+  std::array<std::byte, kHeaderPageBytes> trailer{};
+  RACKPOOL_TRY(read_bytes(PoolFileLayout(geometry).trailer, trailer));
+  // Unlike `synchronise`, these writes wait for no other page of the pool.
+  const auto file = ProcessLocalDescriptor::open(
+      concatenate("/proc/thread-self/fd/", get_descriptor()), O_RDWR | O_DSYNC);
+  RACKPOOL_ASSIGN(storage, Storage::open(path_, file.get()));
+  const std::uint64_t word = encode_size_word(SizeWord::segment_count, segment_count);
+  if (storage.write_bytes(PoolFileLayout(geometry.with_segment_count(segment_count)).trailer,
+                          trailer) &&
+      storage.write_bytes(offsetof(PoolHeader, grown_segment_count_word),
+                          std::as_bytes(std::span(&word, 1)))) {
+    return {};
+  }
+  return make_system_error(concatenate("cannot write the header of pool file ", path_));
 }
 
 Status PoolFile::set_pool_id(std::uint64_t pool_id) {

@@ -14,6 +14,7 @@
 #include "core/fabric/pool_file/lockable_file.h"
 #include "core/fabric/pool_file/pool_file_layout.h"
 #include "core/fabric/pool_file/superblock.h"
+#include "core/fabric/size_words.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
@@ -27,7 +28,16 @@ struct PoolHeader {
   Geometry geometry;
   // XXH3 of the fields above.
   std::uint64_t checksum = 0;
+  // Zero, or a SizeWord::segment_count that replaces the count in `geometry`. One store changes it,
+  // so neither a reader nor a power failure finds the header torn. The trailer's is unused.
+  std::uint64_t grown_segment_count_word = 0;
 };
+
+// Returns `geometry` with the size in a header's `grown_segment_count_word`.
+[[nodiscard]] inline Geometry apply_growth(const Geometry& geometry, std::uint64_t word) {
+  return geometry.with_segment_count(
+      decode_segment_count(geometry, word).value_or(geometry.segment_count));
+}
 
 // The last word of the port lines holds kPortCanary. A port word is validly zero, so only this word
 // reveals that the page of the port words was lost while no node ran.
@@ -68,6 +78,8 @@ class PoolFile : public LockableFile {
   [[nodiscard]] static bool has_magic_number(const std::filesystem::path& path);
 
   [[nodiscard]] const Geometry& get_geometry() const { return geometry_; }
+  // Reads the current size, which may exceed that of `get_geometry`.
+  [[nodiscard]] Result<Geometry> load_geometry() const;
   // The granularity of its mappings and of their protection.
   [[nodiscard]] std::uint64_t get_page_bytes() const {
     return device_ ? device_->get_page_bytes() : 4096;
@@ -91,6 +103,10 @@ class PoolFile : public LockableFile {
 
   // Replaces the header and its copy, durably and after all earlier writes.
   [[nodiscard]] Status set_pool_id(std::uint64_t pool_id);
+
+  // Copies the trailer behind `segment_count` segments, and then changes the header, both durably.
+  // The caller is the file's writer, and has allocated the space.
+  [[nodiscard]] Status commit_segment_count(std::uint64_t segment_count) const;
 
   // The checks of `open` that `open_unverified` omits. Their cost is constant.
   [[nodiscard]] Status verify_state() const;

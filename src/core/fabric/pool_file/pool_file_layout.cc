@@ -35,9 +35,10 @@ Status validate_geometry(const Geometry& geometry) {
       geometry.pool_id != 0 && geometry.port_count >= 1 && geometry.port_count <= kMaxNodeCount &&
       geometry.segment_shift >= 6 && geometry.segment_shift <= 31 && geometry.segment_count >= 1 &&
       geometry.segment_count < std::uint64_t{1} << 32 && geometry.control_bytes < kMaxBytes &&
-      geometry.spare_port_count <= kMaxNodeCount - geometry.port_count &&
-      geometry.spare_segment_count < std::uint64_t{1} << 32 &&
-      to_integer(geometry.get_end_offset()) <= kMaxBytes;
+      geometry.spare_segment_count < (std::uint64_t{1} << 32) - geometry.segment_count &&
+      to_integer(geometry.get_capacity_end_offset()) <= kMaxBytes &&
+      to_integer(geometry.size_words) % kLineBytes == 0 &&
+      geometry.size_words < geometry.get_control_offset() + geometry.control_bytes;
   if (is_valid) return {};
   return make_error(
       ErrorCode::invalid_argument,

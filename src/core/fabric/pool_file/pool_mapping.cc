@@ -1,6 +1,7 @@
 #include "core/fabric/pool_file/pool_mapping.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include "core/base/errors.h"
@@ -9,6 +10,8 @@
 namespace rackpool {
 
 namespace {
+
+constinit std::atomic<bool> has_limited_mapping{false};
 
 // A fault inside a read section waits for its huge page's lock, which a preempted thread of another
 // node may hold for longer than a lease. So existing huge pages are mapped at once, up to about
@@ -35,7 +38,15 @@ PoolMapping::PoolMapping(std::unique_ptr<GuardedRegion> region, MutableBytes mem
 
 Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, Access access) {
   const MappingChangeScope change_scope;
-  const std::uint64_t size = PoolFileLayout(file.get_geometry()).file_bytes;
+  const Geometry& geometry = file.get_geometry();
+  std::uint64_t size =
+      PoolFileLayout(geometry.with_segment_count(geometry.get_segment_capacity())).file_bytes;
+  // The program needs most of a limited address space for itself.
+  constexpr std::uint64_t kMinLimitRatio = 8;
+  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0 && size > limit.rlim_cur / kMinLimitRatio) {
+    size = PoolFileLayout(geometry).file_bytes;
+    has_limited_mapping.store(true);
+  }
   RACKPOOL_ASSIGN(region, GuardedRegion::reserve(round_up(size, file.get_page_bytes())));
   const MutableBytes memory = region->get_part(0).first(size);
   if (!GuardedRegion::map_file(memory, file.get_descriptor(),
@@ -45,6 +56,8 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
   return std::unique_ptr<PoolMapping>(new PoolMapping(std::move(region), memory, file));
 }
 
+bool PoolMapping::is_any_mapping_limited() { return has_limited_mapping.load(); }
+
 PortLine PoolMapping::load_port_line(NodeId node_id) const {
   PortLine line{};
   copy_lines(device_.get_address(Geometry::get_port_offset(node_id)),
@@ -52,12 +65,26 @@ PortLine PoolMapping::load_port_line(NodeId node_id) const {
   return line;
 }
 
+Geometry PoolMapping::load_geometry() const {
+  return apply_growth(device_.get_geometry(),
+                      std::atomic_ref(get_header(0).grown_segment_count_word).load());
+}
+
 bool PoolMapping::is_intact() const {
-  const auto has_pool_id = [&](std::uint64_t offset) {
-    auto& header = *reinterpret_cast<PoolHeader*>(memory_.data() + offset);
-    return std::atomic_ref(header.geometry.pool_id).load() == device_.get_geometry().pool_id;
+  const auto has_pool_id = [&](std::uint64_t position) {
+    return std::atomic_ref(get_header(position).geometry.pool_id).load() ==
+           device_.get_geometry().pool_id;
   };
-  return has_pool_id(0) && has_pool_id(layout_.trailer);
+  // After a growth, the previous trailer is part of a segment.
+  while (has_pool_id(0)) {
+    const std::uint64_t position = trailer_position_.get_value();
+    if (position >= memory_.size()) return false;
+    const bool has_trailer = has_pool_id(position);
+    if (std::atomic_ref(get_header(0).grown_segment_count_word).load() == 0) return has_trailer;
+    trailer_position_.raise_to(PoolFileLayout(load_geometry()).trailer);
+    if (trailer_position_.get_value() == position) return has_trailer;
+  }
+  return false;
 }
 
 Status PoolMapping::check_intact() const {

@@ -1,7 +1,7 @@
 // A shared mapping of the pool file that can be replaced with anonymous zero pages.
 //
 // SIGBUS does that too. A replaced mapping reads as an unused port, so its owner finds itself
-// detached.
+// detached. It has room for the largest size that the file can grow to.
 #pragma once
 
 #include <memory>
@@ -24,9 +24,15 @@ class PoolMapping {
   [[nodiscard]] static Result<std::unique_ptr<PoolMapping>> create(const PoolFile& file,
                                                                    Access access);
 
+  // Whether an address-space limit has left some mapping of this process no room to grow.
+  [[nodiscard]] static bool is_any_mapping_limited();
+
+  [[nodiscard]] std::uint64_t get_mapped_bytes() const { return memory_.size(); }
   // The address of the file's first byte.
   [[nodiscard]] std::byte* get_file_memory() const { return memory_.data(); }
   [[nodiscard]] const Device& get_device() const { return device_; }
+  // With the size that the header has now.
+  [[nodiscard]] Geometry load_geometry() const;
   [[nodiscard]] PortLine load_port_line(NodeId node_id) const;
   [[nodiscard]] LineQueues& get_line_queues() const {
     return *reinterpret_cast<LineQueues*>(memory_.data() + layout_.line_queues);
@@ -51,11 +57,17 @@ class PoolMapping {
  private:
   PoolMapping(std::unique_ptr<GuardedRegion> region, MutableBytes memory, const PoolFile& file);
 
+  [[nodiscard]] PoolHeader& get_header(std::uint64_t position) const {
+    return *reinterpret_cast<PoolHeader*>(memory_.data() + position);
+  }
+
   std::unique_ptr<GuardedRegion> region_;
   MutableBytes memory_;
   std::uint64_t page_bytes_;
   std::uint64_t populated_bytes_;
   PoolFileLayout layout_;
+  // As of the last call of `is_intact`.
+  MonotonicCount trailer_position_{layout_.trailer};
   Device device_;
   std::atomic<bool> is_replaced_{false};
 };

@@ -59,7 +59,8 @@ Result<bool> copy_contents(const PoolFile& file, const fs::path& path, int descr
   const auto make_write_error = [&] {
     return make_system_error(concatenate("cannot write ", path));
   };
-  const std::uint64_t file_bytes = PoolFileLayout(file.get_geometry()).file_bytes;
+  RACKPOOL_ASSIGN(geometry, file.load_geometry());
+  const std::uint64_t file_bytes = PoolFileLayout(geometry).file_bytes;
   if (ftruncate(descriptor, static_cast<off_t>(file_bytes)) != 0) return make_write_error();
   const std::vector<std::byte> zeros(kPartBytes);
   std::vector<std::byte> bytes;

@@ -15,9 +15,10 @@ static_assert(kSuperblockOffset + sizeof(Superblock) <= kRoundCountOffset);
 static_assert(kRoundCountOffset < kMigrationClaimPosition);
 static_assert(std::has_unique_object_representations_v<Superblock>);
 
-std::uint64_t get_position(const PoolFile& file, SuperblockCopy copy) {
-  return kSuperblockOffset +
-         (copy == SuperblockCopy::header ? 0 : PoolFileLayout(file.get_geometry()).trailer);
+Result<std::uint64_t> find_position(const PoolFile& file, SuperblockCopy copy) {
+  if (copy == SuperblockCopy::header) return kSuperblockOffset;
+  RACKPOOL_ASSIGN(geometry, file.load_geometry());
+  return PoolFileLayout(geometry).trailer + kSuperblockOffset;
 }
 
 }  // namespace
@@ -43,8 +44,8 @@ Result<Superblock> read_superblock(const PoolFile& file, SuperblockCopy copy) {
   constexpr useconds_t kRetryDelayUs = 2000;
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     Superblock superblock;
-    RACKPOOL_TRY(file.read_bytes(get_position(file, copy),
-                                 std::as_writable_bytes(std::span(&superblock, 1))));
+    RACKPOOL_ASSIGN(position, find_position(file, copy));
+    RACKPOOL_TRY(file.read_bytes(position, std::as_writable_bytes(std::span(&superblock, 1))));
     if (superblock == superblock.with_checksum()) return superblock;
     if (attempt_count != 0 && !file.has_writer()) break;
     usleep(kRetryDelayUs);
@@ -56,8 +57,10 @@ Status write_superblock(const PoolFile& file, const Superblock& superblock) {
   const Superblock stored = superblock.with_checksum();
   std::array copies{SuperblockCopy::header, SuperblockCopy::trailer};
   if (superblock.state == PoolFileState::clean) std::ranges::reverse(copies);
-  for (const SuperblockCopy copy : copies)
-    RACKPOOL_TRY(file.write_bytes(get_position(file, copy), std::as_bytes(std::span(&stored, 1))));
+  for (const SuperblockCopy copy : copies) {
+    RACKPOOL_ASSIGN(position, find_position(file, copy));
+    RACKPOOL_TRY(file.write_bytes(position, std::as_bytes(std::span(&stored, 1))));
+  }
   return {};
 }
 

@@ -19,6 +19,7 @@ namespace {
 // exceed this one's only by their clocks.
 constexpr Duration kTokenInterval = std::chrono::nanoseconds(4);
 constexpr Duration kMaxRenewalInterval = std::chrono::seconds(60);
+constexpr Duration kStorageCheckInterval = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -56,8 +57,9 @@ Result<std::unique_ptr<WriteSession>> WriteSession::begin(const PoolFile& file,
 Status WriteSession::begin_generation() {
   RACKPOOL_ASSIGN(boot_id, read_boot_id());
   if (superblock_.is_sparse == 0) {
+    RACKPOOL_ASSIGN(geometry, file_.load_geometry());
     RACKPOOL_TRY(allocate_file(file_.get_path(), file_.get_descriptor(),
-                               PoolFileLayout(file_.get_geometry()).file_bytes));
+                               PoolFileLayout(geometry).file_bytes));
   }
   if (superblock_.instance_id == 0) {
     superblock_.instance_id = get_system_runtime().get_random() | 1;
@@ -148,9 +150,19 @@ Status WriteSession::check_storage() {
   // locks the pages that are already mapped, if RLIMIT_MEMLOCK allows it.
   if (std::byte* const memory = file_memory_.load(std::memory_order_relaxed);
       memory != nullptr && record_->get_state().has_write_error != 0) {
-    mlock2(memory, PoolFileLayout(file_.get_geometry()).file_bytes, MLOCK_ONFAULT);
+    RACKPOOL_ASSIGN(geometry, file_.load_geometry());
+    mlock2(memory, PoolFileLayout(geometry).file_bytes, MLOCK_ONFAULT);
   }
   return status;
+}
+
+Duration WriteSession::maintain_storage(const PoolMapping& mapping) {
+  if (const TimePoint now = get_system_runtime().get_time(); now >= next_check_time_) {
+    next_check_time_ = now + kStorageCheckInterval;
+    // It records an error for the commands that report it.
+    std::ignore = check_storage();
+  }
+  return grower_.run_step(mapping) ? Duration::zero() : FileGrower::kPollInterval;
 }
 
 Status WriteSession::complete_writes() const {

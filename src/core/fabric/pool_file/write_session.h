@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 
+#include "core/fabric/pool_file/file_grower.h"
 #include "core/fabric/pool_file/file_preparer.h"
 #include "core/fabric/pool_file/pool_file.h"
 
@@ -35,6 +36,9 @@ class WriteSession {
   // correct. It also renews the bound on fencing tokens, so it is called every second. It can block
   // on a disk, and may run on another thread than the other calls.
   [[nodiscard]] Status check_storage();
+  // Calls `check_storage` when that is due, and grows the file on request. One thread calls it with
+  // a writable mapping, again after the returned delay, and never during or after `end`.
+  [[nodiscard]] Duration maintain_storage(const PoolMapping& mapping);
   // Writes the file to its disk and marks it as clean, so that it opens after a reboot or on
   // another machine. No process stores into the file afterwards.
   [[nodiscard]] Status end();
@@ -58,6 +62,9 @@ class WriteSession {
   // Null for a DAX device.
   std::unique_ptr<SessionRecord> record_;
   std::atomic<std::byte*> file_memory_{nullptr};
+  // These two belong to the thread of `maintain_storage`.
+  FileGrower grower_{file_};
+  TimePoint next_check_time_{};
   // After `begin`, it guards all below.
   std::mutex mutex_;
   Superblock superblock_;

@@ -41,7 +41,7 @@ ShardMap plan_shards(const Layout& layout, std::uint32_t device_count) {
                      make_range(layout.index.offset, index_bytes,
                                 std::clamp(index_bytes / shard_count / kMinIndexStripesPerShard,
                                            kLineBytes, kMaxIndexStripeBytes)),
-                     make_range(layout.data_begin, layout.data_end - layout.data_begin,
+                     make_range(layout.data_begin, layout.get_data_bytes(),
                                 kSegmentsPerStripe * geometry.get_segment_bytes())},
           .chains = std::vector<ReplicaChain>(1 + shard_count)};
 }

@@ -16,6 +16,7 @@ struct JournalFooter {
   ReleasedHeader released_header;
   // Of the new pool.
   std::uint64_t segment_count;
+  std::uint64_t reserves_node_ids;
   std::uint64_t free_segment_count;
   std::uint64_t first_segment_position;
   std::uint64_t min_token;

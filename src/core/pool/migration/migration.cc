@@ -61,15 +61,17 @@ struct NewPoolPlan {
 
 // The pool keeps its size if its values leave the cleaning reserve and one more segment free.
 // Otherwise it grows. It shrinks only as far as a device is too small for the new control words.
-Result<NewPoolPlan> plan_new_pool(const ReleasedPool& pool, const ReleasedContents& contents) {
+Result<NewPoolPlan> plan_new_pool(const ReleasedPool& pool, const ReleasedContents& contents,
+                                  bool reserves_node_ids) {
   const Storage& storage = pool.get_storage();
   const ReleasedLayout& released = pool.get_layout();
   RACKPOOL_ASSIGN(storage_bytes, storage.get_size());
   const auto make_plan = [&](std::uint64_t segment_count, std::uint64_t spare_count) {
-    return plan_new_layout(released, segment_count).map([&](const Layout& layout) {
-      const std::uint64_t free_count = count_reserved_segments(segment_count) + spare_count;
-      return NewPoolPlan{layout, free_count, {released, contents.entries, layout, free_count}};
-    });
+    return plan_new_layout(released, segment_count, reserves_node_ids)
+        .map([&](const Layout& layout) {
+          const std::uint64_t free_count = count_reserved_segments(segment_count) + spare_count;
+          return NewPoolPlan{layout, free_count, {released, contents.entries, layout, free_count}};
+        });
   };
   std::uint64_t count = std::max(released.header.segment_count, kMinSegmentCount);
   Result<NewPoolPlan> plan = make_plan(count, 1);
@@ -80,7 +82,7 @@ Result<NewPoolPlan> plan_new_pool(const ReleasedPool& pool, const ReleasedConten
   const std::uint64_t required_bytes = PoolFileLayout(plan->layout.geometry).file_bytes;
   if (required_bytes <= storage_bytes) return plan;
   while (--count >= kMinSegmentCount) {
-    RACKPOOL_ASSIGN(layout, plan_new_layout(released, count));
+    RACKPOOL_ASSIGN(layout, plan_new_layout(released, count, reserves_node_ids));
     if (PoolFileLayout(layout.geometry).file_bytes > storage_bytes) continue;
     plan = make_plan(count, 0);
     if (plan && plan->moves.missing_segment_count != 0) break;
@@ -138,7 +140,10 @@ Status begin_migration(const Storage& storage, bool is_restoring, const fs::path
   RACKPOOL_ASSIGN(mode, choose_scan_mode(pool, is_restoring));
   RACKPOOL_ASSIGN(contents, read_released_contents(pool, mode));
   RACKPOOL_ASSIGN(last_token, pool.read_last_token());
-  RACKPOOL_ASSIGN(plan, plan_new_pool(pool, contents));
+  // A full device may have no room for the rings of further nodes.
+  RACKPOOL_ASSIGN(plan, plan_new_pool(pool, contents, true).or_else([&](const Error&) {
+    return plan_new_pool(pool, contents, false);
+  }));
   RACKPOOL_TRY(wait_for_lock_extensions(pool));
 
   std::vector<std::uint64_t> copied_segments;
@@ -150,6 +155,7 @@ Status begin_migration(const Storage& storage, bool is_restoring, const fs::path
       .migration_id = get_system_runtime().get_random() << 32 | kMigratingVersion,
       .released_header = pool.get_layout().header,
       .segment_count = plan.layout.geometry.segment_count,
+      .reserves_node_ids = plan.layout.has_spare_node_ids() ? 1U : 0U,
       .free_segment_count = plan.free_segment_count,
       .first_segment_position = positions.get_position(plan.layout.data_begin),
       // A clock that is behind, as before its first synchronisation, does not exceed the last stop.

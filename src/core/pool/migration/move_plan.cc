@@ -22,7 +22,7 @@ std::vector<MoveStep> list_steps(const ReleasedLayout& released,
     steps.back().begin = end - 1;
   }
   const std::uint64_t last_segment_position =
-      PoolFileLayout(layout.geometry).get_position(layout.data_end) - released.segment_bytes;
+      PoolFileLayout(layout.geometry).get_position(layout.get_data_end()) - released.segment_bytes;
   const auto first_direct_step = std::ranges::find_if(steps, [&](const MoveStep& step) {
     return released.get_segment_position(step.source_segment + 1) <= last_segment_position;
   });

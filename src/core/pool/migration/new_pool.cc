@@ -153,9 +153,11 @@ class PoolWriter {
 
 }  // namespace
 
-Result<Layout> plan_new_layout(const ReleasedLayout& released, std::uint64_t segment_count) {
+Result<Layout> plan_new_layout(const ReleasedLayout& released, std::uint64_t segment_count,
+                               bool reserves_node_ids) {
   PoolOptions options = released.get_options();
   const FormatTuning tuning{.fingerprint_bits = released.parameters.fingerprint_bits,
+                            .reserves_node_ids = reserves_node_ids,
                             .initial_segment_count = released.header.segment_count};
   options.pool_bytes = segment_count * released.segment_bytes;
   RACKPOOL_ASSIGN(
@@ -168,7 +170,8 @@ Result<Layout> plan_new_layout(const ReleasedLayout& released, std::uint64_t seg
 Result<std::uint64_t> write_new_pool(const Storage& storage, const Journal& journal) {
   const JournalFooter& footer = journal.get_footer();
   const ReleasedLayout released(footer.released_header);
-  RACKPOOL_ASSIGN(layout, plan_new_layout(released, footer.segment_count));
+  RACKPOOL_ASSIGN(layout,
+                  plan_new_layout(released, footer.segment_count, footer.reserves_node_ids != 0));
   const PoolFileLayout positions(layout.geometry);
   if (positions.get_position(layout.data_begin) != footer.first_segment_position) {
     return make_error(ErrorCode::conflict,

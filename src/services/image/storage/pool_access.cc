@@ -117,7 +117,12 @@ bool PoolAccess::is_degraded() const {
 }
 
 page_cache::PoolProperties PoolAccess::get_properties() {
-  if (const std::lock_guard lock(mutex_); properties_.capacity_bytes != 0) return properties_;
+  if (const std::lock_guard lock(mutex_); properties_.capacity_bytes != 0) {
+    // The pool may have grown.
+    if (!idle_sessions_.empty())
+      properties_ = page_cache::get_pool_properties(idle_sessions_.back());
+    return properties_;
+  }
   std::ignore = run_once(&Session::check_attached);
   const std::lock_guard lock(mutex_);
   return properties_;

@@ -109,7 +109,11 @@ Status flush_requested_ranges(const FileDescriptor& file, int input) {
 Status flush_alias(const DaxDevices& devices, std::span<const DeviceExtent> ranges,
                    bool is_background) {
   const native::DeviceDescription& pool = devices.pool;
-  const Request request{pool.pool_id, pool.end_position - kBlockBytes, ranges.size(),
+  // The pool may have grown since it was described.
+  std::uint64_t end_position = pool.end_position;
+  for (const auto& [position, size] : ranges)
+    end_position = std::max(end_position, position + size);
+  const Request request{pool.pool_id, end_position - kBlockBytes, ranges.size(),
                         is_background ? 19 : 0};
   const ImageMetadata metadata = make_metadata(request.file_bytes);
   RACKPOOL_TRY(

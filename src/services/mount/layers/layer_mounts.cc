@@ -9,12 +9,12 @@
 
 #include <fstream>
 
+#include "core/base/cgroup_limit.h"
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "core/base/waiting.h"
 #include "services/mount/layers/device_mapper.h"
 #include "services/mount/layers/metadata_device.h"
-#include "services/support/cgroup_limit.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {

@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 
 // Nothing announces that the last node was killed, or that the file was truncated.
 constexpr Duration kUseCheckInterval = 50ms;
-constexpr Duration kStorageCheckInterval = 1s;
 
 bool is_deleted(const PoolFile& file) {
   struct stat status = {};
@@ -55,19 +54,13 @@ class FileExecutor {
 
  private:
   Status wait_until_unused(const ring::RingServer& server) {
-    for (TimePoint storage_check_time = runtime_.get_time();;) {
+    while (true) {
       const std::uint32_t ticket = port_endings_.get_ticket();
       RACKPOOL_TRY(mapping_.check_intact());
       if (server.is_pool_stale())
         return make_pool_file_error(file_.get_path(), "was overwritten with an older copy");
       if (!is_pool_in_use(file_)) return {};
-      if (const TimePoint now = runtime_.get_time();
-          now - storage_check_time >= kStorageCheckInterval) {
-        storage_check_time = now;
-        // It records the error for the commands that report it.
-        std::ignore = session_.check_storage();
-      }
-      port_endings_.wait(ticket, kUseCheckInterval);
+      port_endings_.wait(ticket, std::min(session_.maintain_storage(mapping_), kUseCheckInterval));
     }
   }
 

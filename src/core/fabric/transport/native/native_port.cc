@@ -8,7 +8,7 @@ NativePort::NativePort(std::unique_ptr<Link> link, const Geometry& geometry)
     : Port(std::move(link), geometry),
       link_(dynamic_cast<NativeLink&>(get_link())),
       memory_(link_.get_device().get_address(PoolOffset{0})),
-      end_offset_(geometry.get_end_offset()) {}
+      end_offset_(geometry.get_capacity_end_offset()) {}
 
 template <typename Copier>
 bool NativePort::perform_loads(std::span<const CachedLoad> loads, Copier copy) {

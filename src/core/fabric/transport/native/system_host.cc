@@ -27,11 +27,8 @@ class SystemMapping final : public Mapping {
   [[nodiscard]] Status begin_session(FilePreparer prepare_file) {
     RACKPOOL_ASSIGN(session, WriteSession::begin(get_checked(locked_file_), prepare_file));
     session_ = std::move(session);
-    storage_checker_.start("pool-storage", ThreadPriority::normal, [this] {
-      // It records an error for the commands that report it.
-      std::ignore = session_->check_storage();
-      return std::chrono::seconds(1);
-    });
+    storage_checker_.start("pool-storage", ThreadPriority::normal,
+                           [this] { return session_->maintain_storage(*mapping_); });
     return {};
   }
 

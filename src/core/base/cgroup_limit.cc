@@ -1,11 +1,11 @@
-#include "services/support/cgroup_limit.h"
+#include "core/base/cgroup_limit.h"
 
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <string>
 
-#include "services/support/host_memory.h"
+#include "core/base/host_memory.h"
 
 namespace rackpool {
 namespace {

@@ -1,0 +1,58 @@
+#include "tools/rack/node_id.h"
+
+#include "core/base/errors.h"
+#include "core/node/node_ids.h"
+#include "services/daemon/host_record.h"
+#include "tools/rack/systemd_unit.h"
+
+namespace rackpool::rack {
+
+using daemon::HostRecord;
+
+std::optional<NodeId> find_automatic_id(const daemon::RackLayout& rack) {
+  if (const HostRecord record = daemon::load_host_record(rack); record.token != 0)
+    return record.automatic_id;
+  // `up` and releases up to 0.2 keep no record.
+  const std::vector<NodeId> node_ids = list_current_nodes(rack);
+  return node_ids.empty() ? std::nullopt : std::optional(node_ids.front());
+}
+
+void record_automatic_id(const daemon::RackLayout& rack, NodeId node_id) {
+  if (daemon::load_host_record(rack).token == 0) {
+    std::ignore = daemon::save_host_record(rack, daemon::provide_host_token({0, node_id}),
+                                           /*is_durable=*/true);
+  }
+}
+
+// An explicit id replaces any claim, so losing this record has no effect.
+void record_explicit_id(const daemon::RackLayout& rack, NodeId node_id) {
+  const HostRecord record = daemon::load_host_record(rack);
+  if (record.token == 0 || record.automatic_id == node_id) {
+    std::ignore = daemon::save_host_record(rack, daemon::provide_host_token({record.token}),
+                                           /*is_durable=*/false);
+  }
+}
+
+// The token is durable before it claims an id, so an interrupted call finds that id again.
+Result<NodeId> claim_automatic_id(const daemon::RackLayout& rack, const PoolLocation& location,
+                                  bool may_guess) {
+  const HostRecord previous = daemon::load_host_record(rack);
+  const HostRecord record = daemon::provide_host_token(previous);
+  if (previous.token == 0)
+    RACKPOOL_TRY(daemon::save_host_record(rack, record, /*is_durable=*/true));
+  Result<NodeId> claim = claim_node_id(location, record.token);
+  if (may_guess && has_error(claim, ErrorCode::unavailable)) claim = NodeId{0};
+  RACKPOOL_ASSIGN(node_id, claim);
+  // The next start can also find the id in the pool.
+  std::ignore = daemon::save_host_record(rack, {record.token, node_id}, /*is_durable=*/true);
+  return node_id;
+}
+
+void release_own_id(const PoolLocation& location, NodeId node_id) {
+  Result<Node> node = Node::join({.location = location, .node_id = node_id});
+  if (!node) return;
+  if (Result<Session> session = node->open_session())
+    std::ignore = release_node_id(*session, node_id);
+}
+
+}  // namespace rackpool::rack

@@ -1,0 +1,95 @@
+"""Nodes without node.id. Each rack directory stands for one host."""
+
+import json
+import shutil
+
+import pytest
+
+from rack_driver import EXIT_FULL, EXIT_OTHER, wait_until
+
+
+@pytest.fixture(name="pool")
+def start_pool_process(create_rack, tmp_path):
+    pool = create_rack()
+    pool.run_command("pool", "--detach", listen="127.0.0.1:0", nodes=3, pool_size="64MiB")
+    shutil.copytree(pool.directory / "credentials", tmp_path / "credentials")
+    pool.address = (pool.directory / "pool.address").read_text().strip()
+    pool.settings = tmp_path / "shared.toml"
+    pool.settings.write_text(f'pool.address = "{pool.address}"\npool.credentials = "credentials"')
+    return pool
+
+
+def get_node_id(host):
+    """Returns the id of the host's only running node."""
+    [node_id] = [node["id"] for node in host.get_status()["nodes"] if node["pid"] is not None]
+    return node_id
+
+
+def start_node(host, pool, **options):
+    host.run_command("node", "--detach", config=pool.settings, **options)
+    return get_node_id(host)
+
+
+def test_hosts_that_start_together_get_distinct_ids_and_keep_them(create_rack, pool):
+    hosts = [create_rack() for _ in range(3)]
+    for command in [host.spawn_command("node", "--detach", config=pool.settings) for host in hosts]:
+        assert (command.communicate()[1], command.returncode) == (b"", 0)
+    node_ids = [get_node_id(host) for host in hosts]
+    assert sorted(node_ids) == [0, 1, 2]
+    hosts[0].run_command("leave")
+    hosts[1].run_command("fault", "kill")
+    hosts[2].run_command("down", "--keep-pool")
+    create_rack().expect_error(EXIT_FULL, "all 3 node ids", "node", "--detach",
+                               config=pool.settings)
+    assert [start_node(host, pool) for host in reversed(hosts)] == node_ids[::-1]
+    pool.run_command("resize", nodes=4)
+    assert start_node(create_rack(), pool) == 3
+
+
+def test_released_id_goes_to_another_host(create_rack, pool):
+    first, second, third = (create_rack() for _ in range(3))
+    assert start_node(first, pool) == 0
+    pool.expect_error(EXIT_OTHER, "node 0 is live", "leave", "--release", node=0)
+    first.run_command("fault", "kill")
+    pool.run_command("leave", "--release", node=0)
+    assert start_node(second, pool) == 0
+    second.run_command("leave")
+    assert start_node(first, pool) == 1
+    first.put_value("key", b"value")
+    first.run_command("down")
+    first.assert_removed()
+    assert (start_node(third, pool), start_node(second, pool)) == (1, 0)
+
+
+def test_explicit_id_is_reserved_and_replaces_an_automatic_one(create_rack, pool):
+    first, second = create_rack(), create_rack()
+    assert start_node(first, pool) == 0
+    first.run_command("leave")
+    start_node(second, pool, node=0)
+    second.run_command("leave")
+    assert start_node(first, pool) == 1
+
+
+def test_rack_of_up_keeps_the_id_of_its_stopped_node(make_rack, create_rack):
+    rack = make_rack(2, "32MiB", transport="tcp")
+    rack.run_command("leave", node=1)
+    create_rack().expect_error(EXIT_FULL, "all 2 node ids", "node", "--detach",
+                               pool_address=(rack.directory / "pool.address").read_text().strip(),
+                               credentials=rack.directory / "credentials")
+
+
+def test_first_start_waits_for_the_pool_and_a_restart_does_not(create_rack, pool):
+    first, second = create_rack(), create_rack()
+    assert start_node(first, pool) == 0
+    first.run_command("leave")
+    pool.run_command("fault", "kill", "--pool")
+    process = second.spawn_command("node", config=pool.settings)
+    assert b"waiting for a node id" in process.stderr.readline()
+    first.run_command("node", "--detach", config=pool.settings)
+    pool.run_command("fault", "restart", "--pool")
+    wait_until(lambda: [node["state"] for node in json.loads(
+        pool.run_command("status", "--json").stdout)["nodes"][:2]] == ["live", "live"])
+    wait_until(lambda: second.run_command("put", "key", input=b"v", check=False).returncode == 0)
+    assert (get_node_id(first), get_node_id(second)) == (0, 1)
+    process.terminate()
+    process.communicate()
