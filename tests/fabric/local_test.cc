@@ -50,18 +50,18 @@ class LocalRack {
  public:
   struct Device {
     Device(const DeviceFiles& files, DeviceId id, const ShardMap& map)
-        : reset_file(files.get_reset_count_path(id), kResetFileBytes),
+        : words_file(files.get_words_path(id), kDeviceWordsBytes),
           pipes(PipeServer::start(files, id).value()),
           shards(id, map, *pipes) {
       pipes->set_shards(shards);
     }
     ~Device() { pipes->stop_serving(); }
 
-    [[nodiscard]] std::atomic<std::uint64_t>& get_reset_count() const {
-      return *reinterpret_cast<std::atomic<std::uint64_t>*>(reset_file.get_address());
+    [[nodiscard]] shard::DeviceWords& get_words() const {
+      return *reinterpret_cast<shard::DeviceWords*>(words_file.get_address());
     }
 
-    MappedFile reset_file;
+    MappedFile words_file;
     std::unique_ptr<PipeServer> pipes;
     shard::ShardServer shards;
   };
@@ -109,7 +109,7 @@ class LocalRack {
     Device& device = devices[to_integer(id)];
     auto memory = std::make_unique<FileMemory>(files.get_replica_path(shard, member),
                                                to_integer(map.geometry.get_end_offset()));
-    memory->publisher = {get_term_word(memory->get_address()), device.get_reset_count()};
+    memory->publisher = {get_replica_words(memory->get_address()), device.get_words(), shard};
     EXPECT_TRUE(device.shards.add_replica(shard, member.replica, origin, std::move(memory)));
     return member;
   }
@@ -135,7 +135,6 @@ class DirectLoadTest : public testing::Test {
  protected:
   void SetUp() override {
     TestPort(*rack_.fabric, get_system_runtime(), 0).fetch_add(offset_, 7);
-    rack_.stop_devices();
     ASSERT_EQ(try_load_word(), 7U);
   }
   std::optional<std::uint64_t> try_load_word() {
@@ -153,16 +152,30 @@ class DirectLoadTest : public testing::Test {
 };
 
 TEST_F(DirectLoadTest, PortLoadsWithoutAnyDevice) {
+  rack_.stop_devices();
   EXPECT_EQ(open_inspection_port(*rack_.fabric, get_system_runtime())->load_word(offset_), 7U);
 }
 
 TEST_F(DirectLoadTest, ResetOfTheHeadRejectsLoads) {
-  ++rack_.devices[to_integer(chain_.head.device)].get_reset_count();
+  ++rack_.devices[to_integer(chain_.head.device)].get_words().reset_count;
   EXPECT_EQ(try_load_word(), std::nullopt);
 }
 
 TEST_F(DirectLoadTest, TruncationBehindTheTermWordRejectsLoads) {
   fs::resize_file(rack_.files.get_replica_path(shard_, chain_.tail), kReplicaHeaderBytes);
+  EXPECT_EQ(try_load_word(), std::nullopt);
+}
+
+TEST_F(DirectLoadTest, OlderCopyInARunningDeviceRejectsLoads) {
+  const MappedFile file(rack_.files.get_replica_path(shard_, chain_.tail),
+                        kReplicaHeaderBytes + to_integer(rack_.map.geometry.get_end_offset()));
+  const std::vector copy(file.get_address(), file.get_address() + kReplicaHeaderBytes +
+                                                 to_integer(offset_) + kWordBytes);
+  const TestPort writer(*rack_.fabric, get_system_runtime(), 1);
+  writer.fetch_add(offset_, 1);
+  std::ranges::copy(copy, file.get_address());
+  EXPECT_EQ(try_load_word(), std::nullopt);
+  writer.fetch_add(offset_ + kWordBytes, 1);
   EXPECT_EQ(try_load_word(), std::nullopt);
 }
 

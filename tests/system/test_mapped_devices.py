@@ -56,14 +56,15 @@ def test_clients_survive_faults_of_two_devices_in_turn(make_rack, fault, ending)
 
 
 @needs_library
-def test_mapped_memory_of_a_killed_device_is_overwritten_with_an_old_copy(make_rack, tmp_path):
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_mapped_memory_is_overwritten_with_an_old_copy(make_rack, tmp_path, fault):
     """cp first truncates each file, so the nodes also get SIGBUS."""
     rack = start_devices(make_rack, 3, transport="file")
     wait_for_repair(rack, 3)
     with run_clients(rack) as clients:
         subprocess.run(["cp", "-a", get_memory_directory(rack, 1), tmp_path / "old"], check=True)
         clients.wait_for_every_key()
-        inject_device_fault(rack, "kill", 1)
+        inject_device_fault(rack, fault, 1)
         subprocess.run(["cp", "-aT", tmp_path / "old", get_memory_directory(rack, 1)], check=True)
         inject_device_fault(rack, "restart", 1)
         wait_for_repair(rack, 3)

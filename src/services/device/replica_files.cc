@@ -360,7 +360,7 @@ void remove_local_access_files(const fs::path& rack_directory) {
   const local::DeviceFiles files(rack_directory);
   ::unlink(files.get_marker_path().c_str());
   for (std::uint32_t id = 0; id < kMaxDeviceCount; ++id) {
-    ::unlink(files.get_reset_count_path(DeviceId{id}).c_str());
+    ::unlink(files.get_words_path(DeviceId{id}).c_str());
     ::unlink(files.get_socket_path(DeviceId{id}).c_str());
   }
 }

@@ -38,23 +38,24 @@ void hold_count(const std::stop_token& stop_token, std::atomic<std::uint64_t>& c
 
 Result<std::unique_ptr<ResetCounter>> ResetCounter::start(const std::filesystem::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  void* const address = file && ::fallocate(file.get(), 0, 0, local::kResetFileBytes) == 0
-                            ? ::mmap(nullptr, local::kResetFileBytes, PROT_READ | PROT_WRITE,
+  void* const address = file && ::fallocate(file.get(), 0, 0, local::kDeviceWordsBytes) == 0
+                            ? ::mmap(nullptr, local::kDeviceWordsBytes, PROT_READ | PROT_WRITE,
                                      MAP_SHARED, file.get(), 0)
                             : MAP_FAILED;
   if (address == MAP_FAILED) return make_system_error(concatenate("cannot map ", path));
   std::unique_ptr<ResetCounter> counter(
-      new ResetCounter(*static_cast<std::atomic<std::uint64_t>*>(address)));
+      new ResetCounter(*static_cast<shard::DeviceWords*>(address)));
   std::promise<Status> promise;
   std::future<Status> result = promise.get_future();
-  counter->owner_ = std::jthread(hold_count, std::ref(counter->count_), std::move(promise));
+  counter->owner_ =
+      std::jthread(hold_count, std::ref(counter->words_.reset_count), std::move(promise));
   RACKPOOL_TRY(result.get());
   return counter;
 }
 
 ResetCounter::~ResetCounter() {
   owner_ = {};
-  ::munmap(&count_, local::kResetFileBytes);
+  ::munmap(&words_, local::kDeviceWordsBytes);
 }
 
 }  // namespace rackpool::device

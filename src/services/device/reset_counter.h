@@ -3,11 +3,10 @@
 // happens to a stopped device's memory, no node accepts a load from it.
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <thread>
 
-#include "rackpool/result.h"
+#include "core/fabric/shard/term_word.h"
 
 namespace rackpool::device {
 
@@ -18,13 +17,14 @@ class ResetCounter {
       const std::filesystem::path& path);
   ~ResetCounter();
 
-  [[nodiscard]] const std::atomic<std::uint64_t>& get_count() const { return count_; }
+  [[nodiscard]] shard::DeviceWords& get_words() const { return words_; }
 
  private:
-  explicit ResetCounter(std::atomic<std::uint64_t>& count) : count_(count) {}
+  explicit ResetCounter(shard::DeviceWords& words) : words_(words) {}
 
-  // The upper half counts the starts. The lower half is a robust futex, which `owner_` holds.
-  std::atomic<std::uint64_t>& count_;
+  // The upper half of the reset count counts the starts. The lower half is a robust futex, which
+  // `owner_` holds.
+  shard::DeviceWords& words_;
   std::jthread owner_;
 };
 

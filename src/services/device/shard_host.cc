@@ -129,8 +129,9 @@ Result<ReplicaId> ShardHost::add_replica(const ReplicaPlan& plan) {
                   plan.role == Role::restored_head
                       ? files_.restore_replica(*state.map, plan.shard, plan.previous, replica)
                       : files_.create_replica(*state.map, plan.shard, replica));
-  if (options_.reset_count != nullptr)
-    memory->publisher = {local::get_term_word(memory->get_address()), *options_.reset_count};
+  if (options_.device_words != nullptr)
+    memory->publisher = {local::get_replica_words(memory->get_address()), *options_.device_words,
+                         plan.shard};
   auto origin = plan.role == Role::tail || plan.role == Role::joiner
                     ? shard::ReplicaOrigin::empty
                     : shard::ReplicaOrigin::restored;

@@ -16,7 +16,7 @@ struct ShardHostOptions {
   PoolOptions pool;
   std::uint32_t device_count = 0;
   // Null unless nodes map the replicas.
-  const std::atomic<std::uint64_t>* reset_count = nullptr;
+  shard::DeviceWords* device_words = nullptr;
   // Called once, with the first adopted map. The result outlives every call to the host.
   std::function<shard::ShardServer&(const ShardMap&)> start_server;
   // A ShardServer serves one pool. After this call, the host ignores all maps.

@@ -74,7 +74,7 @@ class RunningDevice final : public DeviceProcess {
         .map_file = rack.get_device_map_file(settings_.device_id),
         .pool = pool,
         .device_count = static_cast<std::uint32_t>(addresses_.size()),
-        .reset_count = reset_counter_ ? &reset_counter_->get_count() : nullptr,
+        .device_words = reset_counter_ ? &reset_counter_->get_words() : nullptr,
         .start_server = [this](const ShardMap& map) -> auto& { return server_->start_shards(map); },
         .on_pool_replaced = std::move(on_pool_replaced)});
     controller_ =
@@ -106,7 +106,7 @@ class RunningDevice final : public DeviceProcess {
       ::unlink(files.get_marker_path().c_str());
       return {};
     }
-    RACKPOOL_ASSIGN(counter, ResetCounter::start(files.get_reset_count_path(identity_.device)));
+    RACKPOOL_ASSIGN(counter, ResetCounter::start(files.get_words_path(identity_.device)));
     reset_counter_ = std::move(counter);
     RACKPOOL_ASSIGN(pipes, local::PipeServer::start(files, identity_.device));
     pipes_ = std::move(pipes);

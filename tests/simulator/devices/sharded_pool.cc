@@ -7,8 +7,8 @@ using shard::ReplicaStatus;
 
 namespace {
 
-std::atomic<std::uint64_t>& get_atomic(std::uint64_t& word) {
-  return reinterpret_cast<std::atomic<std::uint64_t>&>(word);
+shard::ReplicaWords& get_replica_words(std::array<std::uint64_t, 2>& words) {
+  return reinterpret_cast<shard::ReplicaWords&>(words);
 }
 
 }  // namespace
@@ -23,7 +23,7 @@ class ShardedPool::Mapper final : public shard::MemberMapper {
     if (!state.images.contains(shard)) return std::nullopt;
     Image& image = **images_.insert(state.images[shard]).first;
     return shard::MemberMapping{pool_.find_memory(member.device, shard),
-                                &get_atomic(image.term_word), &get_atomic(state.reset_count)};
+                                &get_replica_words(image.published_words), state.words.get()};
   }
 
  private:
@@ -37,18 +37,21 @@ std::unique_ptr<shard::MemberMapper> ShardedPool::create_mapper() {
 
 class ShardedPool::Memory final : public shard::ReplicaMemory {
  public:
-  Memory(std::shared_ptr<Image> image, DeviceState& state, bool is_mapped)
-      : image_(std::move(image)), state_(state), is_mapped_(is_mapped) {
-    if (is_mapped) publisher = {get_atomic(image_->term_word), get_atomic(state.reset_count)};
+  Memory(std::shared_ptr<Image> image, DeviceState& state, ShardId shard)
+      : image_(std::move(image)), state_(state), overwrite_count_(state.overwrite_count) {
+    if (state.words) publisher = {get_replica_words(image_->published_words), *state.words, shard};
   }
   // The device reuses the memory of a replica that has ended.
   ~Memory() override {
-    if (!is_mapped_ || state_.is_being_killed) return;
+    if (!state_.words || state_.is_being_killed) return;
     std::ranges::fill(image_->words, 0);
     image_->replica = ReplicaId::none;
   }
 
   std::byte* get_address() override { return reinterpret_cast<std::byte*>(image_->words.data()); }
+  [[nodiscard]] bool is_intact() const override {
+    return ReplicaMemory::is_intact() && overwrite_count_ == state_.overwrite_count;
+  }
   bool record_progress(std::uint64_t term, std::uint64_t record_number) override {
     image_->progress = {term, record_number};
     return true;
@@ -57,7 +60,7 @@ class ShardedPool::Memory final : public shard::ReplicaMemory {
  private:
   std::shared_ptr<Image> image_;
   DeviceState& state_;
-  bool is_mapped_;
+  std::uint64_t overwrite_count_;
 };
 
 ShardedPool::ShardedPool(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder,
@@ -73,6 +76,9 @@ ShardedPool::ShardedPool(Scheduler& scheduler, SimulatedPool& pool, Recorder& re
                [this](DeviceId id) { return find_memory(id, kRootShard); }),
       network_(scheduler, map_.device_count, options.network, random_.draw_bits(), checker_) {
   pool.set_back_end(*this);
+  for (DeviceState& state : states_) {
+    if (options.is_mapped) state.words = std::make_unique<shard::DeviceWords>();
+  }
   for (std::uint32_t id = 0; id < map_.device_count; ++id)
     network_.start_device(DeviceId{id}, map_);
   for (std::uint32_t index = 0; index < map_.get_shard_count(); ++index) {
@@ -98,13 +104,12 @@ ChainMember ShardedPool::add_replica(DeviceId id, ShardId shard, ReplicaOrigin o
                                      const std::shared_ptr<Image>& image) {
   const ReplicaId replica{random_.draw_bits() | 1};
   if (!network_.get_device(id).server->add_replica(
-          shard, replica, origin,
-          std::make_unique<Memory>(image, get_state(id), options_.is_mapped))) {
+          shard, replica, origin, std::make_unique<Memory>(image, get_state(id), shard))) {
     return {};
   }
   (origin == ReplicaOrigin::restored ? image->offered_replica : image->replica) = replica;
   get_state(id).images[shard] = image;
-  get_state(id).initial_reset_counts[replica] = get_state(id).reset_count;
+  get_state(id).initial_revert_counts[replica] = get_state(id).revert_count;
   return {id, replica};
 }
 
@@ -124,7 +129,7 @@ std::optional<ReplicaStatus> ShardedPool::find_status(const ChainMember& member)
   const shard::ShardServer* const server = network_.get_device(member.device).server.get();
   if (server == nullptr || !member.exists()) return std::nullopt;
   DeviceState& state = get_state(member.device);
-  if (state.initial_reset_counts[member.replica] != state.reset_count) return std::nullopt;
+  if (state.initial_revert_counts[member.replica] != state.revert_count) return std::nullopt;
   for (const ReplicaStatus& status : server->list_replicas()) {
     if (status.replica == member.replica) return status;
   }
@@ -229,14 +234,20 @@ void ShardedPool::save_memory(DeviceId id) {
 
 void ShardedPool::revert_memory(DeviceId id) {
   DeviceState& state = get_state(id);
-  ++state.reset_count;
+  ++state.revert_count;
+  if (state.words && network_.get_device(id).server && random_.draw_percent(50)) {
+    ++state.overwrite_count;
+  } else if (state.words) {
+    ++state.words->reset_count;
+    for (shard::DeviceWords::Shard& shard : state.words->shards) shard.change_count = 0;
+  }
   // Nodes keep their mappings.
   for (const auto& [shard, image] : state.images) {
     const auto saved = state.saved_images.find(shard);
     const bool is_saved = saved != state.saved_images.end();
     std::ranges::fill(image->words, 0);
     if (is_saved) std::ranges::copy(saved->second.words, image->words.begin());
-    image->term_word = is_saved ? saved->second.term_word : 0;
+    image->published_words = is_saved ? saved->second.published_words : Image().published_words;
     image->replica = ReplicaId::none;
   }
   if (network_.get_device(id).server) return;

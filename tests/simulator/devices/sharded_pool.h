@@ -49,7 +49,7 @@ class ShardedPool final : public PoolBackEnd {
   // Whether another running device is a complete member wherever this one is.
   [[nodiscard]] bool is_expendable(DeviceId id);
   // Copies the memory of a device. `revert_memory` returns a killed device to that copy, and
-  // without one erases it. It may also reset a running device whose memory is mapped.
+  // without one erases it. It may also reset or overwrite a running device whose memory is mapped.
   void save_memory(DeviceId id);
   void revert_memory(DeviceId id);
   // Removes the device's replicas wherever that is legal, whether or not it has failed.
@@ -74,15 +74,20 @@ class ShardedPool final : public PoolBackEnd {
     std::pair<std::uint64_t, std::uint64_t> progress;
     // Its id in the current process, while it waits for a restore.
     ReplicaId offered_replica = ReplicaId::none;
-    std::uint64_t term_word = 0;
+    // The ReplicaWords.
+    std::array<std::uint64_t, 2> published_words{};
   };
   struct DeviceState {
     std::map<ShardId, std::shared_ptr<Image>> images;
     std::map<ShardId, Image> saved_images;
     Duration last_reachable_time{};
-    std::uint64_t reset_count = 0;
-    // By replica, the count when it was added.
-    std::map<ReplicaId, std::uint64_t> initial_reset_counts;
+    // Null unless nodes map the memory.
+    std::unique_ptr<shard::DeviceWords> words;
+    // How often the memory was reverted, and how often that was without a reset.
+    std::uint64_t revert_count = 0;
+    std::uint64_t overwrite_count = 0;
+    // By replica, the `revert_count` when it was added.
+    std::map<ReplicaId, std::uint64_t> initial_revert_counts;
     bool is_being_killed = false;
   };
 

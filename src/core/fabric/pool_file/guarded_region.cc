@@ -161,6 +161,13 @@ GuardedRegion::~GuardedRegion() {
   munmap(memory_.data(), memory_.size());
 }
 
+void GuardedRegion::register_thread() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGBUS);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
 bool GuardedRegion::map_file(MutableBytes range, int descriptor, int protection) {
   const ForkExclusionScope scope;
   return map_shared_file(range.data(), range.size(), descriptor, protection) != nullptr;

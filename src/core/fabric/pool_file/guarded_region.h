@@ -39,6 +39,9 @@ class GuardedRegion {
   // False in a child process of the one that created the region.
   [[nodiscard]] bool is_in_this_process() const { return !origin_.is_inherited(); }
 
+  // Unblocks SIGBUS, which would otherwise end the process.
+  static void register_thread();
+
   // Both map the start of a file over `range`, which lies in one part, or return false and set
   // errno. The second maps it read-only, and other threads may load from `range` meanwhile.
   [[nodiscard]] static bool map_file(MutableBytes range, int descriptor, int protection);

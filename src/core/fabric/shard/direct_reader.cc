@@ -5,6 +5,7 @@
 #include "core/fabric/device.h"
 #include "core/fabric/line_copy.h"
 #include "core/fabric/port_line.h"
+#include "core/fabric/sanitizers.h"
 #include "core/fabric/shard/shard_state.h"
 
 namespace rackpool::shard {
@@ -29,10 +30,13 @@ DirectReader::DirectReader(std::shared_ptr<MapCache> maps, std::unique_ptr<Membe
   for (std::uint32_t shard = 0; shard < views_.size(); ++shard) create_view(ShardId{shard});
 }
 
-inline bool DirectReader::MemberView::is_current() const {
+inline bool DirectReader::MemberView::is_current(ShardId shard) const {
   RACKPOOL_SCHEDULE_POINT(term_word_load);
-  return mapping.term_word->load() == term_word &&
-         (mapping.reset_count->load() == reset_count || RACKPOOL_MUTANT(skip_reset_count));
+  const std::uint64_t change_count = mapping.device->shards[to_integer(shard)].change_count.load();
+  return mapping.words->term_word.load() == term_word &&
+         (mapping.words->change_count.load() >= change_count ||
+          RACKPOOL_MUTANT(skip_change_count)) &&
+         (mapping.device->reset_count.load() == reset_count || RACKPOOL_MUTANT(skip_reset_count));
 }
 
 std::optional<DirectReader::MemberView> DirectReader::confirm_member(ShardId shard,
@@ -41,12 +45,12 @@ std::optional<DirectReader::MemberView> DirectReader::confirm_member(ShardId sha
                                                                      std::uint64_t term) {
   const std::optional<MemberMapping> mapping = mapper_->map_member(shard, role, member);
   if (!mapping) return std::nullopt;
-  const std::uint64_t reset_count = mapping->reset_count->load();
+  const std::uint64_t reset_count = mapping->device->reset_count.load();
   const MemberView view{
       *mapping,
       make_term_word(member.replica, term, role == MemberMapper::Role::loaded, reset_count),
       reset_count};
-  if (!RACKPOOL_MUTANT(skip_term_confirmation) && !view.is_current()) return std::nullopt;
+  if (!RACKPOOL_MUTANT(skip_term_confirmation) && !view.is_current(shard)) return std::nullopt;
   return view;
 }
 
@@ -76,8 +80,8 @@ inline bool DirectReader::validate_loads(Incarnation issuer, ShardId shard, cons
     is_served = load_word(line + offsetof(PortLine, faults)) == 0 &&
                 is_attached_in_shard(PortWord::decode(load_word(line)), issuer, shard);
   }
-  if ((RACKPOOL_MUTANT(skip_tail_term_word) || view->loaded.is_current()) &&
-      (RACKPOOL_MUTANT(skip_head_term_word) || view->head.is_current())) [[likely]] {
+  if ((RACKPOOL_MUTANT(skip_tail_term_word) || view->loaded.is_current(shard)) &&
+      (RACKPOOL_MUTANT(skip_head_term_word) || view->head.is_current(shard))) [[likely]] {
     return is_served;
   }
   RACKPOOL_EVENT(direct_load_rejected);
@@ -122,15 +126,20 @@ std::size_t DirectReader::read_lines(Incarnation issuer, std::span<const LineRea
       if (view == nullptr) break;
       const std::byte* const source = view->loaded.mapping.memory + to_integer(offset);
       const std::size_t size = std::min(rest.size(), extent.end - offset);
-      __builtin_prefetch(source);
-      __builtin_prefetch(source + size - 1);
       loads[load_count] = {view, extent.shard, source, rest.first(size), index};
       position = size == rest.size() ? 0 : position + size;
       if (position == 0) ++index;
     }
-    for (const Load& load : std::span(loads).first(load_count)) {
+    // The processor overlaps many page walks only in a loop that does nothing else.
+    const std::span window(loads.data(), load_count);
+    for (const Load& load : window) __builtin_prefetch(load.source);
+    for (const Load& load : window) __builtin_prefetch(load.source + load.output.size() - 1);
+    for (const Load& load : window) {
       RACKPOOL_SCHEDULE_POINT(direct_load);
-      copy_lines(load.source, load.output.data(), load.output.size());
+      [[maybe_unused]] const IgnoredRaceScope ignored_races;
+      load.output.size() == kLineBytes
+          ? copy_line<16>(load.source, load.output.data())
+          : copy_lines(load.source, load.output.data(), load.output.size());
       if (!validate_loads(issuer, load.shard, load.view)) return load.read_index;
     }
   }

@@ -5,7 +5,8 @@
 // 3. A replica changes its term word before it serves another term.
 // 4. Nothing but a member of a term, or its restored memory, heads the next. So no head is sealed.
 // 5. A replica's term word is cleared before its memory is released, and names the replica.
-// 6. After each term word, a reader compares the reset count of that member's device.
+// 6. After each term word, a reader compares the reset count of that member's device. A file can
+//    also be overwritten with an older copy while its device runs, which the change counts reveal.
 #pragma once
 
 #include <deque>
@@ -18,8 +19,8 @@ namespace rackpool::shard {
 struct MemberMapping {
   // The pool's address space.
   const std::byte* memory = nullptr;
-  const std::atomic<std::uint64_t>* term_word = nullptr;
-  const std::atomic<std::uint64_t>* reset_count = nullptr;
+  const ReplicaWords* words = nullptr;
+  const DeviceWords* device = nullptr;
 };
 
 // One thread calls it at a time.
@@ -53,7 +54,7 @@ class DirectReader {
     std::uint64_t term_word = 0;
     std::uint64_t reset_count = 0;
 
-    [[nodiscard]] bool is_current() const;
+    [[nodiscard]] bool is_current(ShardId shard) const;
   };
   // Immutable. In a chain of one, both members are the same.
   struct ShardView {

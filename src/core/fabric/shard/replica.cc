@@ -101,6 +101,8 @@ bool Replica::finish_record() {
     end_replica();
     return false;
   }
+  if (read_term_.load() != 0 && state_.get_record().has_items())
+    memory_->publisher.publish_change();
   if (is_receiver_) return true;
   RACKPOOL_EVENT(shard_record_created, to_integer(shard_), position_.term, position_.number);
   if (streams_.empty()) report_commit(shard_, position_);
@@ -239,7 +241,9 @@ void Replica::publish_term(bool is_tick) {
     return;
   }
   const std::uint64_t read_term = read_term_.load();
-  memory_->publisher.publish_term(id_, std::max(head_term_.load(), read_term), read_term != 0);
+  const std::uint64_t term = std::max(head_term_.load(), read_term);
+  memory_->publisher.publish_term(id_, term != 0 && memory_->is_intact() ? term : 0,
+                                  read_term != 0);
 }
 
 void Replica::leave_term() {

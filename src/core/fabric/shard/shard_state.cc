@@ -93,6 +93,11 @@ bool ShardState::is_own_range(PoolOffset offset, std::uint64_t size) const {
   return extent.shard == shard_ && is_range_below(offset, size, extent.end);
 }
 
+// Overlaps the cache misses of a batch's changes.
+void ShardState::prefetch_word(PoolOffset offset) const {
+  if (device_.is_word(offset)) prefetch_for_store(device_.get_address(offset));
+}
+
 FaultState ShardState::load_faults(Incarnation issuer) const {
   if (!device_.has_port(issuer)) return {};
   return {device_.get_word(PortLine::get_faults_offset(get_node_id(issuer))).load()};
@@ -224,6 +229,8 @@ ResponseStatus ShardState::execute_once(const Request& request, std::vector<std:
 void ShardState::execute_operations(const Request& request, std::vector<std::byte>& response) {
   const Incarnation issuer = request.header.issuer;
   ExchangeChain chain;
+  for (std::size_t index = 0; index < request.header.entry_count; ++index)
+    prefetch_word(request.get_entry<ShardOperation>(index).offset);
   response.reserve(response.size() + request.header.entry_count * kWordBytes);
   for (std::size_t index = 0; index < request.header.entry_count; ++index) {
     WordOperation operation = request.get_entry<ShardOperation>(index).decode();
@@ -352,13 +359,19 @@ bool ShardState::add_copy_part() {
 
 bool ShardState::apply_items(Bytes items, bool& has_end_of_copy) {
   DirectMemory memory(device_);
+  for (WireReader headers(items); !headers.get_rest().empty();) {
+    const auto item = headers.read_value<ItemHeader>();
+    if (!headers.read_bytes(item.size).empty() && item.kind != ItemKind::result)
+      prefetch_word(item.offset);
+  }
   WireReader reader(items);
   while (!reader.get_rest().empty()) {
     const auto item = reader.read_value<ItemHeader>();
     WireReader contents(reader.read_bytes(item.size));
     if (reader.is_truncated()) return false;
     if (item.kind == ItemKind::word && item.size == kWordBytes && device_.is_word(item.offset)) {
-      device_.get_word(item.offset).store(contents.read_value<std::uint64_t>());
+      device_.get_word(item.offset)
+          .store(contents.read_value<std::uint64_t>(), std::memory_order_release);
     } else if (item.kind == ItemKind::lines && device_.is_line_range(item.offset, item.size)) {
       memory.store_lines({item.offset, contents.get_rest()});
     } else if (item.kind == ItemKind::result) {

@@ -77,6 +77,7 @@ class ShardState {
   };
 
   [[nodiscard]] bool is_own_range(PoolOffset offset, std::uint64_t size) const;
+  void prefetch_word(PoolOffset offset) const;
   [[nodiscard]] FaultState load_faults(Incarnation issuer) const;
   [[nodiscard]] bool is_attached(Incarnation issuer) const;
   // The status is `success`, `stalled` or `detached`.

@@ -1,7 +1,5 @@
 #include "core/fabric/transport/file/file_link.h"
 
-#include <csignal>
-
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "core/fabric/mapping_access.h"
@@ -118,12 +116,7 @@ class FileLink final : public Link {
                           device_.get_address(faults_offset_))};
   }
 
-  void register_thread() override {
-    sigset_t signals;
-    sigemptyset(&signals);
-    sigaddset(&signals, SIGBUS);
-    pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
-  }
+  void register_thread() override { GuardedRegion::register_thread(); }
 
   [[nodiscard]] std::uint64_t count_busiest_line_atomics() override {
     const MappingAccessScope scope(*this);

@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <list>
 
+#include "core/fabric/pool_file/guarded_region.h"
 #include "core/fabric/shard/sharded_fabric.h"
 #include "core/fabric/transport/local/pipe.h"
 #include "core/fabric/transport/local/replica_mapper.h"
@@ -102,6 +103,7 @@ class PipeChannel final : public shard::Channel {
       ::shutdown(connection.pipe.get_descriptor(), SHUT_RDWR);
   }
 
+  void register_thread() override { GuardedRegion::register_thread(); }
   // A renewal is also a record and its acknowledgement between the root's members.
   [[nodiscard]] Duration get_renewal_cost() const override { return 200us; }
 

@@ -7,7 +7,7 @@
 namespace rackpool::local {
 namespace {
 
-// Each shard and role has a part of one region: the file of a reset count, and then at the next
+// Each shard and role has a part of one region: the file of a device's words, and then at the next
 // huge page that of a replica. A file that was truncated therefore reads as a term word of 0.
 constexpr std::uint64_t kReplicaPosition = GuardedRegion::kHugePageBytes;
 constexpr std::size_t kRoleCount = 2;
@@ -35,14 +35,14 @@ class ReplicaMapper final : public shard::MemberMapper {
     if (replicas_[index] != member.replica) {
       replicas_[index] = ReplicaId::none;
       if (!map_path(files_.get_replica_path(shard, member), part.subspan(kReplicaPosition)) ||
-          !map_path(files_.get_reset_count_path(member.device), part.first(kResetFileBytes))) {
+          !map_path(files_.get_words_path(member.device), part.first(kDeviceWordsBytes))) {
         return std::nullopt;
       }
       replicas_[index] = member.replica;
     }
     std::byte* const memory = &part[kReplicaPosition + kReplicaHeaderBytes];
-    return shard::MemberMapping{memory, &get_term_word(memory),
-                                reinterpret_cast<const std::atomic<std::uint64_t>*>(part.data())};
+    return shard::MemberMapping{memory, &get_replica_words(memory),
+                                reinterpret_cast<const shard::DeviceWords*>(part.data())};
   }
 
  private:
@@ -56,6 +56,7 @@ class ReplicaMapper final : public shard::MemberMapper {
 
 Result<std::unique_ptr<shard::MemberMapper>> create_replica_mapper(const DeviceFiles& files,
                                                                    const ShardMap& map) {
+  GuardedRegion::register_thread();
   const std::size_t part_count = kRoleCount * map.get_shard_count();
   RACKPOOL_ASSIGN(region,
                   GuardedRegion::reserve(kReplicaPosition + get_replica_bytes(map), part_count));
