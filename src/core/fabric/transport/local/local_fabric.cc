@@ -16,7 +16,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using shard::Call;
-using shard::Lane;
 
 // By Lane.
 constexpr std::array<std::size_t, 3> kRingBytes{Pipe::kMinRingBytes, 32 << 10, 256 << 10};
