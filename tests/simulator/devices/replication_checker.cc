@@ -1,6 +1,7 @@
 #include "simulator/devices/replication_checker.h"
 
 #include "core/fabric/executor/exchange_chain.h"
+#include "simulator/engine/hooks.h"
 
 namespace rackpool::simulation {
 
@@ -26,6 +27,11 @@ std::vector<PortWord> ReplicationChecker::load_root_ports(DeviceId device) const
 void ReplicationChecker::begin_request(DeviceId device, Bytes request, Task& sender) {
   const auto header = shard::WireReader(request).read_value<shard::RequestHeader>();
   if (header.type < RequestType::execute) return;
+  // SimulatedPool::apply_line_write does the same.
+  if (header.type == RequestType::write_lines) {
+    scheduler_.run_as_task(
+        sender, [&] { set_mutant_enabled("forget_written_lines", pool_.is_store_wild()); });
+  }
   current_ = {{request.begin(), request.end()}, &sender, device};
   if (header.shard == kRootShard && header.type >= RequestType::attach)
     current_->ports = load_root_ports(device);
@@ -82,7 +88,10 @@ void ReplicationChecker::apply_effect(const Effect& effect) {
   }
   ExchangeChain chain;
   shard::WireReader data(request.data);
-  for (std::size_t index = 0; index < request.header.entry_count; ++index) {
+  // A denial ends the request.
+  pool_.is_request_denied_ = false;
+  for (std::size_t index = 0;
+       index < request.header.entry_count && pool_.is_request_denied_ == false; ++index) {
     if (request.header.type == RequestType::execute) {
       WordOperation operation = request.get_entry<shard::ShardOperation>(index).decode();
       chain.execute_operation(
@@ -94,9 +103,8 @@ void ReplicationChecker::apply_effect(const Effect& effect) {
                                data.read_bytes(std::min(kLineBytes, range.size - done)));
       }
     }
-    // A denial ends the request.
-    if (pool_.device_.load_port(get_node_id(issuer)).state == PortState::detached) return;
   }
+  pool_.is_request_denied_.reset();
 }
 
 // The other shards serve a port that is `revoking`, so the observers do not see that state.

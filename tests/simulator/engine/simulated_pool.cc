@@ -109,7 +109,7 @@ void SimulatedPool::notify_denial(Incarnation issuer, PoolOffset offset) {
 template <typename Operation>
 void SimulatedPool::apply_in_flight(Incarnation issuer, PoolOffset offset,
                                     const Operation& operation) {
-  if (device_.is_attached(issuer)) {
+  if (device_.is_attached(issuer) && !is_request_denied_) {
     operation();
     if (!device_.is_attached(issuer)) notify_denial(issuer, offset);
     return;
@@ -119,7 +119,12 @@ void SimulatedPool::apply_in_flight(Incarnation issuer, PoolOffset offset,
   const auto port_word = device_.get_word(Geometry::get_port_offset(get_node_id(issuer)));
   port_word.store(PortWord{issuer, PortState::attached}.encode());
   operation();
+  if (is_request_denied_ && !device_.is_attached(issuer)) {
+    is_request_denied_ = true;
+    for (PoolObserver* observer : observers_) observer->handle_denial(issuer, offset);
+  }
   port_word.store(port.encode());
+  if (port.state == PortState::attached) return;
   RACKPOOL_COUNT_CASE("fabric.operation_landed_after_detachment");
 }
 

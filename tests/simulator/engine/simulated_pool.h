@@ -159,6 +159,8 @@ class SimulatedPool {
   Process& host_process_ = scheduler_.create_process("hosts");
   std::vector<const Task*> wild_tasks_;
   std::optional<bool> is_landing_line_wild_;
+  // Set while it repeats a shard's request. A denial then detaches the port in that shard only.
+  std::optional<bool> is_request_denied_;
   std::vector<PoolObserver*> observers_;
   std::uint64_t history_hash_ = 0;
 };

@@ -112,8 +112,7 @@ void draw_weights(Random& random, std::uint64_t enabled_percent, Weights<Kind>& 
 void draw_faults(Random& random, Configuration& configuration) {
   draw_weights(random, 35, configuration.faults);
   // These change the specification's memory, which the devices would not see.
-  for (const auto kind :
-       {FaultKind::epoch_jumps, FaultKind::wild_stores, FaultKind::plausible_damage}) {
+  for (const auto kind : {FaultKind::epoch_jumps, FaultKind::plausible_damage}) {
     if (configuration.device_count > 1) configuration.faults[kind] = 0;
   }
   const bool has_faults = random.draw_percent(75) && configuration.faults.get_total() != 0;

@@ -291,7 +291,7 @@ void FaultInjector::damage_node(FaultKind kind, NodeId id, Duration duration) {
       return inject_plausible_damage(world_, id, random_);
     }
     const std::uint64_t seed = random_.draw_bits();
-    if (seed % 4 == 0) damage_next_page(id);
+    if (seed % 4 == 0 && !world_.devices) damage_next_page(id);
     detail::Access::inject_wild_stores(node, seed, random_.draw_logarithmic(1, 32));
   });
   // A node that fails now leaves its damaged record in place.

@@ -245,12 +245,19 @@ void ShardState::execute_operations(const Request& request, std::vector<std::byt
 
 void ShardState::write_lines(const Request& request) {
   const Incarnation issuer = request.header.issuer;
+  // As after a failover, when only the sealed prefix stops a wild store.
+  const auto forget_written_lines = [&] {
+    if (RACKPOOL_RARE_PATH(forget_written_lines))
+      executor_.get_written_lines().clear_port(get_node_id(issuer));
+  };
   WireReader data(request.data);
   for (std::size_t index = 0; index < request.header.entry_count; ++index) {
     const auto range = request.get_entry<PoolRange>(index);
     const LineWrite write{range.offset, data.read_bytes(range.size)};
+    forget_written_lines();
     is_own_range(range.offset, range.size) ? executor_.write_lines(issuer, write)
                                            : executor_.detach(issuer);
+    forget_written_lines();
   }
 }
 
