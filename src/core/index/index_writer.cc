@@ -460,10 +460,17 @@ bool IndexWriter::has_conflicting_insert(const Attempt& attempt) {
   const auto is_conflicting_insert = [&](std::uint64_t word) {
     return Slot(word).get_tag() == probe.tag;
   };
-  const auto is_same_key = [&](PoolOffset, std::uint64_t word) {
+  // A value that is destroyed, but that the plan has not seen, may be this key's.
+  const auto is_known_damage = [&](PoolOffset offset) {
+    for (auto positions = attempt.destroyed_positions; positions != 0; positions &= positions - 1) {
+      if (attempt.get_slot_offset(std::countr_zero(positions)) == offset) return true;
+    }
+    return false;
+  };
+  const auto is_same_key = [&](PoolOffset offset, std::uint64_t word) {
     if (insert_conflict_count_ < kMaxInsertConflictCount) {
       const std::optional<Occupant> occupant = examine_slot(probe, Slot(word));
-      if (!occupant || (!occupant->version && probe.get_kind() == ObjectKind::value)) return false;
+      if (!occupant || (!occupant->version && is_known_damage(offset))) return false;
     }
     ++insert_conflict_count_;
     return true;

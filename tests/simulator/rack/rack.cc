@@ -92,9 +92,20 @@ void Rack::run_node(NodeProcess& process) {
     world_.scheduler.sleep_for(world_.random.draw_duration(configuration.pool.tick_interval));
   }
   // With several devices, the close of a crashed predecessor's connection may arrive late.
-  const Duration max_conflict_time =
-      world_.deadlines.get_serving_time() + configuration.pool.lease_duration;
+  const Duration lease = configuration.pool.lease_duration;
+  Duration max_conflict_time = world_.deadlines.get_serving_time() + lease;
+  ChainMember root_head;
+  Duration silence_end_time{};
   while (!process.is_leaving) {
+    // Without a node that can fence it, only AttachRequest::max_silence at one head ends the wait.
+    if (world_.devices && std::ranges::none_of(processes_, [](const NodeProcess* other) {
+          return other != nullptr && other->node != nullptr;
+        })) {
+      const Duration now = world_.deadlines.get_serving_time();
+      const ChainMember head = world_.devices->get_map().get_chain(kRootShard).head;
+      if (std::exchange(root_head, head) != head) silence_end_time = now + 2 * lease + lease / 8;
+      max_conflict_time = std::max(max_conflict_time, std::min(now + lease, silence_end_time));
+    }
     const bool may_conflict =
         world_.devices && (!world_.deadlines.is_enabled() ||
                            world_.deadlines.get_serving_time() <= max_conflict_time);
