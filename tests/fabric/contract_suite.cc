@@ -106,6 +106,21 @@ CONTRACT_TEST(CommitStoresItsLinesAndExecutesItsOperations) {
   EXPECT_TRUE(reader.load_fresh_bytes(offset + 1024, large.size()) == large);
 }
 
+CONTRACT_TEST(CommitKeepsItsChains) {
+  TestPort port(fabric, runtime, 0);
+  const PoolOffset offset = port.claim_segment(0);
+  const ByteVector lines = make_pattern(1, 128);
+  constexpr Kind kChained = Kind::chained_compare_exchange;
+  std::array<WordOperation, 4> batch{{{Kind::compare_exchange, kControl, 1, 0},
+                                      {kChained, kControl + 8, 2, 0},
+                                      {Kind::compare_exchange, kControl + 16, 3, 9},
+                                      {kChained, kControl + 24, 4, 0}}};
+  port->commit({{LineWrite{offset, lines}}}, batch);
+  constexpr std::array<std::uint64_t, 4> kExpectedWords{1, 2, 0, 0};
+  for (std::size_t index = 0; index < kExpectedWords.size(); ++index)
+    EXPECT_EQ(port.load_word(kControl + index * 8), kExpectedWords[index]) << index;
+}
+
 CONTRACT_TEST(LoadsWordRangesAndLines) {
   TestPort port(fabric, runtime, 0);
   for (std::uint64_t index = 0; index < 32; ++index) port.fetch_add(kControl + index * 8, index);

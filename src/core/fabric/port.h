@@ -74,7 +74,7 @@ class Port {
 
   // Uncached, sequentially consistent access to words. Each call is one round trip.
   virtual void execute(std::span<WordOperation> operations) = 0;
-  // As `execute`, but only operations on the same word keep their order.
+  // As `execute`, but only operations on the same word, or of one chain, keep their order.
   virtual void execute_unordered(std::span<WordOperation> operations) {
     execute_by_shard(operations);
   }

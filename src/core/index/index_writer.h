@@ -194,7 +194,7 @@ class IndexWriter {
   void link_repeated_keys(std::span<Commit* const> commits);
   void prepare_steps(Appender& appender);
   [[nodiscard]] std::size_t assign_waves();
-  void execute_wave(std::size_t wave);
+  void execute_wave(std::size_t wave, Appender& appender);
 
   Commit::Outcome get_lost_race_outcome(const Attempt& attempt, Slot winner);
   // Completes the inserts in `attempts_`, whose tentative slots are written.

@@ -1,6 +1,6 @@
 // IndexWriter::try_commit_in_order.
 //
-// The inserts first place their tentative slots, which no reader sees. One ordered batch then has
+// The inserts first place their tentative slots, which no reader sees. One request then has
 // each commit's final compare-exchange, chained to that of the commit that it follows. Whatever
 // fails or is skipped keeps the outcome `retry`. None is `superseded`, which would order it before
 // a write that may have preceded the commit that it follows.
@@ -83,7 +83,7 @@ std::size_t IndexWriter::assign_waves() {
   return wave_count;
 }
 
-void IndexWriter::execute_wave(std::size_t wave) {
+void IndexWriter::execute_wave(std::size_t wave, Appender& appender) {
   const bool has_shards = port_.has_shards();
   operations_.clear();
   for (std::size_t index = 0; index < steps_.size(); ++index) {
@@ -98,7 +98,7 @@ void IndexWriter::execute_wave(std::size_t wave) {
          step.offset, step.commit->object.get_word(), step.expected});
   }
   if (operations_.empty()) return;
-  has_shards ? port_.execute_unordered(operations_) : port_.execute(operations_);
+  appender.commit(operations_);
   auto operation = operations_.begin();
   for (Step& step : steps_) {
     if (step.wave != wave || !step.is_ready) continue;
@@ -114,11 +114,10 @@ void IndexWriter::try_commit_in_order(std::span<Commit* const> commits, Appender
   link_repeated_keys(commits);
   plan_batch(first_commits_, /*may_abort=*/false);
   prepare_steps(appender);
-  appender.send_deferred_lines();
   const std::size_t wave_count = assign_waves();
   if (wave_count > 1) budget_.start_timer();
   for (std::size_t wave = 0; wave < wave_count && (wave == 0 || !budget_.is_exhausted()); ++wave)
-    execute_wave(wave);
+    execute_wave(wave, appender);
   operations_.clear();
   for (const Step& step : steps_) {
     if (!step.is_tentative) continue;

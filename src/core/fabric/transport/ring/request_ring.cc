@@ -83,7 +83,9 @@ void RequestRing::write_batch(Request& request, std::size_t& first_write_positio
         request.operations.first(std::min(request.operations.size(), max_count - count));
     request.operations = request.operations.subspan(operations.size());
     for (WordOperation& operation : operations) {
-      add_command(count++, operation, request.is_ordered && &operation != operations.data(),
+      const bool is_ordered =
+          request.is_ordered || operation.kind == WordOperation::Kind::chained_compare_exchange;
+      add_command(count++, operation, is_ordered && &operation != operations.data(),
                   &operation.result);
     }
   }

@@ -18,7 +18,7 @@ struct Request {
   std::span<const LineWrite> writes;
   // Each offset lies in the pool.
   std::span<WordOperation> operations;
-  // If false, only operations on the same word keep their order.
+  // If false, only operations on the same word, or of one chain, keep their order.
   bool is_ordered = true;
 };
 
