@@ -32,6 +32,10 @@ class Scenario:
 SCENARIOS = [
     *(Scenario(f"tundra_{seed}", "tundra", Settings(duration_ms=15_000, seed=seed), PEER)
       for seed in (1, 2, 3)),
+    *(Scenario(f"rates_{transport}_{batch_size}_{seed}", "tundra",
+               Settings(duration_ms=8000, seed=seed),
+               ("--transport", transport, "--update-batch-size", str(batch_size)))
+      for seed in (1, 2, 3) for transport in ("file", "native") for batch_size in (64, 1)),
     Scenario("starts_10x", "tundra", Settings(duration_ms=10_000, start_factor=10)),
     Scenario("lookups_10x", "tundra", Settings(duration_ms=10_000, lookup_factor=10)),
     Scenario("paused_node", "paused_node", Settings(duration_ms=6000)),

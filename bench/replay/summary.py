@@ -1,6 +1,7 @@
 """Turns replay reports into the targets, tables and plots that bench/run.py renders."""
 
 from collections.abc import Iterator
+from itertools import product
 from statistics import median
 from typing import Any
 
@@ -38,6 +39,23 @@ def describe_rates(report: Json) -> str:
 
 def get_tundra_reports(reports: Reports) -> list[Json]:
     return [report for name, report in reports.items() if name.startswith("tundra_")]
+
+
+def list_rate_targets(reports: Reports) -> Iterator[Json]:
+    for transport, (batch_size, call) in product(("file", "native"),
+                                                 ((64, "put_batch"), (1, "put"))):
+        runs = [report for name, report in reports.items()
+                if name.startswith(f"rates_{transport}_{batch_size}_")]
+        if not runs:
+            continue
+        rates = [run["index"]["lookups_per_s"] / 1e6 for run in runs]
+        cores = [run["mean_busy_cores"] for run in runs]
+        yield make_target(
+            f"Tundra's index load on {transport}, with `{call}`", "All of it",
+            f"{median(rates):.1f}M ({min(rates):.1f}M to {max(rates):.1f}M) of "
+            f"{runs[0]['index']['offered_lookups_per_s'] / 1e6:.1f}M lookups/s, on "
+            f"{median(cores):.1f} cores ({min(cores):.1f} to {max(cores):.1f})",
+            all(map(is_sustained, runs)), median(rates), "M/s")
 
 
 def list_start_targets(reports: Reports) -> Iterator[Json]:
@@ -165,6 +183,6 @@ def build_plots(reports: Reports) -> Iterator[Json]:
 
 
 def summarise_reports(reports: Reports) -> Json:
-    return {"targets": [*list_start_targets(reports), *list_pause_targets(reports),
-                        *list_large_rack_targets(reports)],
+    return {"targets": [*list_rate_targets(reports), *list_start_targets(reports),
+                        *list_pause_targets(reports), *list_large_rack_targets(reports)],
             "tables": build_tables(reports), "plots": list(build_plots(reports))}

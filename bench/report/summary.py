@@ -44,7 +44,14 @@ SELECTIONS = {
         "Batched lookups, uniform keys": "Batched lookups, uniform",
         "Batched lookups, Zipf 0.99": "Batched lookups, Zipf 0.99",
         "Batched puts, uniform keys": "Batched publishes, uniform"},
-    "replay": {"Recovery of 250 of 1,000 nodes": "1,000 nodes: 250 simultaneous failures"},
+    "replay": {
+        "Index load beside replayed starts and faults, with `put_batch`":
+            "Tundra's index load on file, with `put_batch`",
+        "That load on the native back end": "Tundra's index load on native, with `put_batch`",
+        "That load with single puts": "Tundra's index load on file, with `put`",
+        "With single puts on the native back end": "Tundra's index load on native, with `put`",
+        "That load on 1,000 nodes, with `put_batch`": "1,000 nodes: Tundra's load",
+        "Recovery of 250 of 1,000 nodes": "1,000 nodes: 250 simultaneous failures"},
     "native": {
         "A publish on the native back end": "One publish",
         "Its batched publishes": "Publishes in batches of 32"},
@@ -75,7 +82,7 @@ METHOD = """\
   the page cache. A start lasts from the command until the container's last read.
 - "Under load and faults" is 32 nodes that are offered 11.1 starts, 20M lookups and 2M updates a
   second, while one node after another is paused, killed or cut off. The detailed results call these
-  rates Tundra's load.
+  rates Tundra's load. Beside real containers, the updates use `put_async`.
 - The registry is on loopback, which favours a peer that pulls the image on each node. A distant
   one has a round trip of 50 ms, 80 MB/s for each connection and 1.25 GB/s in all.
 - The index's peer is the fastest of Boost, libcuckoo and liburcu, all on coherent memory.
