@@ -35,10 +35,16 @@ class Doorbells {
   }
 
   // The rest is for the executor.
-  // Calls `visit` with the index of each ring below `ring_count` whose doorbell is set.
+  // The doorbells of a group of rings share a word. A group's index is that of its first ring.
+  [[nodiscard]] static std::size_t get_group(std::size_t ring_index) {
+    return ring_index / kWordBytes * kWordBytes;
+  }
+  // Calls `visit` with the index of each ring of `groups`, below `ring_count`, whose doorbell is
+  // set.
   template <typename Visitor>
-  void for_each_announced_ring(std::size_t ring_count, Visitor visit) const {
-    for (std::size_t first = 0; first < ring_count; first += kWordBytes) {
+  void for_each_announced_ring(std::span<const std::size_t> groups, std::size_t ring_count,
+                               Visitor visit) const {
+    for (const std::size_t first : groups) {
       std::uint64_t word = native::load_cached_word(memory_ + layout_.doorbells + first);
       for (std::size_t index = first; word != 0 && index < ring_count; ++index, word >>= 8) {
         if ((word & 0xff) != 0) visit(index);

@@ -19,11 +19,23 @@ constexpr std::uint64_t kShortAnnouncedPollCount = 16;
 void RingPoller::add_port(NodeId node_id) {
   for (const RingKind kind : {RingKind::lease, RingKind::data})
     attached_rings_.push_back(RingId{node_id, kind}.get_index());
+  list_attached_groups();
 }
 
 void RingPoller::remove_port(NodeId node_id) {
   std::erase_if(attached_rings_,
                 [&](std::size_t index) { return RingId::from_index(index).node_id == node_id; });
+  list_attached_groups();
+}
+
+void RingPoller::list_attached_groups() {
+  std::vector<bool> is_listed(last_active_polls_.size());
+  attached_groups_.clear();
+  for (const std::size_t index : attached_rings_) {
+    const std::size_t group = Doorbells::get_group(index);
+    if (!is_listed[group]) attached_groups_.push_back(group);
+    is_listed[group] = true;
+  }
 }
 
 void RingPoller::mark_active(std::size_t ring_index) {
@@ -51,9 +63,10 @@ void RingPoller::select_rings(bool should_poll_all, std::vector<std::size_t>& ri
     return true;
   });
   if (doorbells_ != nullptr) {
-    doorbells_->for_each_announced_ring(last_active_polls_.size(), [this](std::size_t index) {
-      if (last_active_polls_[index] == 0) mark_active(index);
-    });
+    doorbells_->for_each_announced_ring(attached_groups_, last_active_polls_.size(),
+                                        [this](std::size_t index) {
+                                          if (last_active_polls_[index] == 0) mark_active(index);
+                                        });
   }
   const std::size_t ring_count = attached_rings_.size();
   std::size_t idle_count =

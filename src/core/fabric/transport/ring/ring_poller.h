@@ -26,12 +26,16 @@ class RingPoller {
   [[nodiscard]] std::uint64_t get_poll_count() const { return poll_count_; }
 
  private:
+  void list_attached_groups();
+
   const Doorbells* doorbells_;
   std::uint64_t poll_count_ = 0;
   // By ring: the poll until which it stays in `active_rings_`, or 0 if it is not in it.
   std::vector<std::uint64_t> last_active_polls_;
   std::vector<std::size_t> active_rings_;
   std::vector<std::size_t> attached_rings_;
+  // Their doorbells' groups. Most ports are reserved for growth, and are not polled.
+  std::vector<std::size_t> attached_groups_;
   // The element of `attached_rings_` whose turn was last.
   std::size_t idle_index_ = 0;
 };
