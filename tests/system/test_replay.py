@@ -77,7 +77,7 @@ def test_layer_is_fetched_once_and_later_starts_are_warm(tmp_path, cache_mode):
 
 @pytest.mark.parametrize("flags", ["--cache-mode adversarial --cache-size 1MiB",
                                    "--cache-mode adversarial --cache-size 256MiB",
-                                   "--transport native"])
+                                   "--transport native", "--update-batch-size 1"])
 def test_each_fault_kind_is_fenced_and_counted(tmp_path, flags):
     report = run_replay(tmp_path, [
         make_rack_record(5, 4500), *IMAGE, make_load(5, 4500),
