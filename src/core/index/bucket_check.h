@@ -28,17 +28,26 @@ inline constexpr Slot kLostSlot{std::uint64_t{1} << 40};
 [[nodiscard, gnu::always_inline]] inline bool is_settled_bucket(const Layout& layout,
                                                                 PoolOffset bucket,
                                                                 BucketWords words) {
-  const std::uint64_t data_bytes = layout.get_data_bytes();
-  bool is_settled = true;
-  for (std::size_t position = 0; position < kWordsPerLine; ++position) {
-    const Slot slot(words[position]);
-    const bool is_empty = slot.get_word() == layout.get_empty_word(bucket + position * kWordBytes);
-    const bool has_fingerprint = slot.get_fingerprint() != 0;
-    const bool is_committed = !slot.is_tentative();
-    const bool is_in_segments = slot.get_offset() - layout.data_begin < data_bytes;
-    is_settled &= is_empty | (has_fingerprint & is_committed & is_in_segments);
+  using WordPair = std::uint64_t __attribute__((vector_size(2 * kWordBytes)));
+  const std::uint64_t first_line = to_integer(layout.data_begin) / kLineBytes;
+  const std::uint64_t last_line = first_line + layout.get_data_bytes() / kLineBytes - 1;
+  const std::uint64_t first_empty_word = layout.get_empty_word(bucket);
+  const std::uint64_t position_mask = layout.index.empty_word == 0 ? 0 : kAllOnes;
+  // Each condition is a sign bit, because SSE2 cannot compare words.
+  WordPair is_unsettled{};
+  for (std::size_t position = 0; position < kWordsPerLine; position += 2) {
+    const WordPair pair{words[position], words[position + 1]};
+    const WordPair position_bits{get_position_bits(PoolOffset{position * kWordBytes}),
+                                 get_position_bits(PoolOffset{(position + 1) * kWordBytes})};
+    const WordPair difference = pair ^ first_empty_word ^ (position_bits & position_mask);
+    const WordPair line = pair & ((std::uint64_t{1} << Slot::kClassShift) - 1);
+    const WordPair is_used = difference | -difference;
+    const WordPair is_outside = (line - first_line) | (last_line - line);
+    const WordPair is_tentative = pair << std::countl_zero(Slot::kTentativeBit);
+    const WordPair lacks_fingerprint = (pair >> 48) - 1;
+    is_unsettled |= is_used & (is_outside | is_tentative | lacks_fingerprint);
   }
-  return is_settled;
+  return (is_unsettled[0] | is_unsettled[1]) >> 63 == 0;
 }
 
 // Whether `bucket`, which holds `words`, has a malformed slot.

@@ -301,33 +301,34 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
 }
 
 // A key stays in its slot, so the levels may be loaded in any order, as the buckets of a pair are.
-// A direct port loads one level at a time, first the one with the most recent candidates, and only
-// for the lookups that have none yet. Any other port loads all levels in one round trip.
+// In memory it loads one level at a time, first the one with the most recent candidates, and only
+// for the lookups that have none yet. A single lookup has no other loads to overlap with, so it
+// does that only while one level has three quarters of the keys. Otherwise all levels are loaded at
+// once.
 [[gnu::noinline]] std::size_t IndexReader::find_candidates_in_levels(const Batch& batch,
                                                                      std::size_t count) {
   const IndexLevels& levels = *layout_.levels;
   const std::size_t level_count = levels.get_level_count();
-  const std::size_t step_level_count = port_.is_direct() ? 1 : level_count;
   std::size_t first_level = level_count - 1;
   for (std::size_t level = first_level; level-- != 0;) {
     if (level_scores_[level] > level_scores_[first_level]) first_level = level;
   }
+  const bool loads_one_level = !port_.has_network_latency() &&
+                               (count > 1 || 3 * lookup_score_ < 4 * level_scores_[first_level]);
+  const std::size_t step_level_count = loads_one_level ? 1 : level_count;
   // The others follow from the largest down.
   const auto get_level = [&](std::size_t rank) {
     const std::size_t level = level_count - rank;
     return rank == 0 ? first_level : level - (level <= first_level ? 1 : 0);
   };
   std::span searches(searches_.data(), count);
-  KeyHasher hasher(layout_, batch.kind);
-  for (std::size_t index = 0; index < count; ++index) {
-    hashes_[index] = hasher.hash_key(batch.lookups[index].key);
+  for (std::size_t index = 0; index < count; ++index)
     searches[index].lookup_index = static_cast<std::uint16_t>(index);
-  }
 
   Candidate* candidate = candidates_.data();
   std::size_t pair_count = 0;
   for (std::size_t rank = 0; rank < level_count && !searches.empty(); ++rank) {
-    if (rank % step_level_count == 0) {
+    if (loads_one_level || rank == 0) {
       const std::size_t first_pair = pair_count;
       for (std::size_t step = 0; step < step_level_count; ++step) {
         const std::size_t level = get_level(rank + step);
@@ -353,7 +354,9 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
       break;
     }
   }
-  if (constexpr std::uint32_t kMaxScore = 1024; level_scores_[first_level] > kMaxScore) {
+  lookup_score_ += count;
+  if (constexpr std::uint32_t kMaxScore = 1024; lookup_score_ > kMaxScore) {
+    lookup_score_ /= 2;
     for (std::uint32_t& score : level_scores_) score /= 2;
   }
   for (const Search& search : searches)
@@ -363,7 +366,6 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
 
 [[gnu::always_inline]] inline std::size_t IndexReader::find_candidates(const Batch& batch,
                                                                        std::size_t count) {
-  if (layout_.levels->has_further_levels()) return find_candidates_in_levels(batch, count);
   const BucketArray buckets = layout_.index;
   std::uint64_t* const hashes = hashes_.data();
   PoolOffset* const lines = lines_.data();
@@ -374,6 +376,9 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
     const BucketPair pair = BucketPair::select(buckets, hashes[index]);
     lines[2 * index] = pair.lines[0];
     lines[2 * index + 1] = pair.lines[1];
+  }
+  if (layout_.levels->has_further_levels()) [[unlikely]] {
+    return find_candidates_in_levels(batch, count);
   }
   load_buckets(batch, 0, 2 * count);
 

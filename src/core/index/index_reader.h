@@ -140,7 +140,7 @@ class IndexReader {
   // Fills `candidates_` with each lookup's first one, and returns their count. Completes each
   // lookup that has none.
   std::size_t find_candidates(const Batch& batch, std::size_t count);
-  // The same for an index with further levels.
+  // The same for an index with further levels, once `hashes_` is filled.
   std::size_t find_candidates_in_levels(const Batch& batch, std::size_t count);
   // Loads `line_count` of `lines_` from `first_line` on into the same lines of `words_`.
   void load_buckets(const Batch& batch, std::size_t first_line, std::size_t line_count);
@@ -183,7 +183,8 @@ class IndexReader {
   RangeReader ranges_;
   SectionBudget budget_;
 
-  // By level: a moving average of the candidates that it has had.
+  // Decaying counts of the lookups, and by level of the candidates that it has had.
+  std::uint32_t lookup_score_ = 0;
   std::array<std::uint32_t, kMaxLevelCount> level_scores_{};
 
   // Scratch for one batch. The vectors only grow.

@@ -103,7 +103,10 @@ bool LevelDirectory::load_segments(const WordReader& read_words, std::uint64_t b
          index < std::min(end, first + chunks[0].size()); ++index) {
       const std::optional<std::uint64_t> id =
           decode_word(kWordsPerLine + index, chunks[0][index - first], chunks[1][index - first]);
-      if (!id || *id >= layout_.geometry.get_segment_capacity()) return false;
+      // A torn file may have the directory of a later size.
+      if (!id || *id >= layout_.geometry.get_segment_capacity() ||
+          !layout_.has_data_until(layout_.get_segment_offset(static_cast<SegmentId>(*id + 1))))
+        return false;
       std::atomic_ref(levels_.segments_[index]).store(static_cast<SegmentId>(*id));
     }
   }
