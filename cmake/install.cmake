@@ -45,8 +45,9 @@ install(TARGETS rackpool_cli rackpool_pool rackpool-device rackpool-node rackpoo
 install(PROGRAMS ${packaging}/kubernetes/rackpool-node-taint.sh TYPE BIN RENAME rackpool-node-taint)
 install(FILES ${packaging}/completion.bash
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME rackpool)
-install(FILES ${packaging}/alerts.yml ${packaging}/rackpool.toml
-              ${packaging}/kubernetes/node-taint-rbac.yml ${packaging}/kubernetes/pull-policy.yml
+install(FILES ${packaging}/rackpool.toml ${packaging}/chart/files/alerts.yml
+              ${packaging}/chart/files/dashboard.json ${packaging}/chart/files/node-taint-rbac.yml
+              ${packaging}/chart/files/pull-policy.yml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/rackpool)
 install(FILES CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs/ TYPE DOC)

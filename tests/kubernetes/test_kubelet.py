@@ -54,6 +54,7 @@ class KubernetesCluster(Cluster):
     def create_alices_namespace(self, namespace):
         """Returns the part of a pod's specification that names Alice's pull secret."""
         self.kubernetes.run_kubectl("create", "namespace", namespace)
+        self.kubernetes.wait_for_service_account(namespace)
         self.kubernetes.run_kubectl(
             "create", "secret", "docker-registry", "alice", f"--namespace={namespace}",
             f"--docker-server={self.registry.host}", "--docker-username=alice",

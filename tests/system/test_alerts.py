@@ -1,4 +1,4 @@
-"""Evaluates packaging/alerts.yml with promtool, on the series that a real node exports."""
+"""Evaluates the packaged alerts with promtool, on the series that a real node exports."""
 
 import json
 import re
@@ -13,7 +13,7 @@ add_dead_server = test_native_failover.add_dead_server
 pool_file = test_native_failover.pool_file
 start_standby = test_native_failover.start_standby
 
-RULE_FILE = SOURCE_DIRECTORY / "packaging/alerts.yml"
+RULE_FILE = SOURCE_DIRECTORY / "packaging/chart/files/alerts.yml"
 INSTANCES = ["first:9470", "second:9470"]
 # Values are in promtool's notation, with one sample a minute: "START+INCREMENTxCOUNT".
 BASELINE = {"up": "1x30", "rackpool_pool_capacity_bytes": "100x30",

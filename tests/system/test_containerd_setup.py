@@ -29,9 +29,9 @@ def test_printed_setup_requires_a_pull_for_ephemeral_containers(make_rack):
     config = make_rack(1, "32MiB").run_command("containerd-config").stdout.decode()
     command = re.search(r"kubectl apply --filename /usr/share/rackpool/(\S+)", config)
     assert command and command[0] in (SOURCE_DIRECTORY / "docs/kubernetes.md").read_text()
-    assert f"/kubernetes/{command[1]}" in (SOURCE_DIRECTORY / "cmake/install.cmake").read_text()
+    assert f"/files/{command[1]}" in (SOURCE_DIRECTORY / "cmake/install.cmake").read_text()
     policy, binding = (
-        SOURCE_DIRECTORY / "packaging/kubernetes" / command[1]).read_text().split("\n---\n")
+        SOURCE_DIRECTORY / "packaging/chart/files" / command[1]).read_text().split("\n---\n")
     assert "resources: [pods/ephemeralcontainers]" in policy
     assert "imagePullPolicy == 'Always'" in policy
     policy_name = re.search(r"metadata: {name: (\S+)}", policy)[1]

@@ -76,8 +76,8 @@ def test_metrics_port_in_use_fails_up(create_rack):
 @pytest.mark.cores(2)
 def test_alerts_are_valid_and_documented(make_rack):
     rack = make_rack(1, "32MiB", devices=3, pool_threads=1)
-    subprocess.run(["promtool", "check", "rules", PACKAGING / "alerts.yml"], check=True)
-    alerts = (PACKAGING / "alerts.yml").read_text()
+    subprocess.run(["promtool", "check", "rules", PACKAGING / "chart/files/alerts.yml"], check=True)
+    alerts = (PACKAGING / "chart/files/alerts.yml").read_text()
     manual = (SOURCE_DIRECTORY / "docs/monitoring.md").read_text()
     alert_metric_names = set(re.findall(r"rackpool_\w+(?![\w*])", alerts))
     wait_until(lambda: alert_metric_names <= {key.partition("{")[0] for key in rack.get_metrics()})

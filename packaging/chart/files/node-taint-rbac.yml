@@ -1,4 +1,5 @@
 # Lets the user rackpool:NODE, in the group rackpool:nodes, set and remove RackPool's taint on NODE.
+# The chart binds the same role to its service account, whose tokens name their pod's node.
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: rackpool-node-taint}
@@ -21,9 +22,14 @@ spec:
     resourceRules:
       - {apiGroups: [""], apiVersions: [v1], operations: [UPDATE], resources: [nodes]}
   matchConditions:
-    - {name: is-rackpool, expression: "'rackpool:nodes' in request.userInfo.groups"}
+    - name: is-rackpool
+      expression: >-
+        'rackpool:nodes' in request.userInfo.groups ||
+        request.userInfo.username.matches('^system:serviceaccount:.*:rackpool-node-taint$')
   validations:
-    - expression: request.userInfo.username == 'rackpool:' + object.metadata.name
+    - expression: >-
+        request.userInfo.username == 'rackpool:' + object.metadata.name || object.metadata.name in
+        request.userInfo.?extra[?'authentication.kubernetes.io/node-name'].orValue([])
       message: a RackPool user may change only its own node
     # The API server itself changes managedFields, and ignores a change of the status.
     - expression: >-
