@@ -100,6 +100,12 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
   RACKPOOL_TRY(check_not_stopped(stop_token));
   RACKPOOL_TRY(resolution);
   registry::ResolvedImage* const resolved = &resolution->image;
+  if (resolved->is_model && request.owner == Owner::snapshotter) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        request.reference.to_string() +
+            " is a model artifact, which containerd cannot use; 'rackpool mount' can");
+  }
 
   report.begin_phase("layers");
   ImageRecord record{.tenant = request.tenant,

@@ -12,6 +12,6 @@ target_link_libraries(rackpool_registry_names PUBLIC rackpool_core
 add_library(rackpool_registry STATIC address_scope.cc authorization.cc client.cc download.cc
                                      endpoint_client.cc hasher.cc host_policy.cc http_transport.cc
                                      manifest.cc parallel_download.cc proxy_environment.cc
-                                     referrers.cc system_authorities.cc uploader.cc url.cc)
+                                     raw_file.cc referrers.cc system_authorities.cc uploader.cc url.cc)
 target_link_libraries(rackpool_registry PUBLIC rackpool_registry_names rackpool_support
                       PRIVATE Boost::headers OpenSSL::Crypto PkgConfig::curl nlohmann_json::nlohmann_json)

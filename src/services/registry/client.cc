@@ -6,6 +6,7 @@
 #include "services/registry/endpoint_client.h"
 #include "services/registry/parallel_download.h"
 #include "services/registry/parse_limiter.h"
+#include "services/registry/raw_file.h"
 #include "services/registry/stalled_endpoints.h"
 #include "services/registry/text_limiter.h"
 
@@ -492,8 +493,9 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
       document,
       state_->fetch_document(reference, keychain, "blobs/" + image.config_digest.to_string(),
                              manifest.config, {"*/*", kMaxConfigBytes}, stop_token, permit, cache));
-  auto config = state_->parse_limiter.run_parser(tenant, document.text.size(), stop_token,
-                                                 [&] { return parse_image_config(document.text); });
+  auto config = state_->parse_limiter.run_parser(tenant, document.text.size(), stop_token, [&] {
+    return parse_image_config(document.text, manifest.is_model);
+  });
   if (!config) return State::reject_image(image, config.error());
   keep_document(image, document, /*is_root=*/false);
   // Some tools give layers a wrong media type. Docker accepts that, although containerd does not.
@@ -508,6 +510,12 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
   for (std::size_t index = 0; index < manifest.layers.size(); ++index) {
     RACKPOOL_TRY(state_->resolve_size(image, keychain, manifest.layers[index], stop_token));
     image.layers.push_back({std::move(manifest.layers[index]), config->diff_ids[index]});
+  }
+  image.is_model = manifest.is_model;
+  for (const auto& [index, path] : manifest.raw_paths) {
+    auto layer = wrap_raw_file(image.layers[index].blob, path);
+    if (!layer) return State::reject_image(image, layer.error());
+    image.layers[index] = std::move(*layer);
   }
   image.runtime_config = std::move(config->runtime_config);
   return image;
@@ -550,6 +558,12 @@ Status Client::stream_blob(const Repository& repository, const Keychain& keychai
                            const Descriptor& blob, const BlobSink& sink,
                            const std::stop_token& stop_token, bool retries_mirrors,
                            EndpointSelection* selection) {
+  if (blob.raw_file) {
+    return stream_raw_file(blob, {0, blob.size}, sink, [&](ByteRange) {
+      return stream_blob(repository, keychain, get_served_blob(blob), sink, stop_token,
+                         retries_mirrors, selection);
+    });
+  }
   if (blob.data || !state_->parallel_downloader.is_large_blob(blob.size)) {
     return stream_blob_range(repository, keychain, blob, {0, blob.size}, sink, stop_token,
                              retries_mirrors, selection);
@@ -587,6 +601,12 @@ Status Client::stream_blob_range(const Repository& repository, const Keychain& k
                     " exceeds the ", blob.size, " bytes of blob ", blob.digest.to_string()));
   }
   if (range.length == 0 && blob.size != 0) return {};
+  if (blob.raw_file) {
+    return stream_raw_file(blob, range, sink, [&](ByteRange part) {
+      return stream_blob_range(repository, keychain, get_served_blob(blob), part, sink, stop_token,
+                               retries_mirrors, selection);
+    });
+  }
   if (blob.data) return sink(to_bytes(*blob.data).subspan(range.offset, range.length));
   BlobDownload download(blob.size, range, sink, state_->blob_bytes);
   return state_->fetch_blob(repository, keychain, blob, download, stop_token, /*is_probe=*/false,
@@ -595,6 +615,8 @@ Status Client::stream_blob_range(const Repository& repository, const Keychain& k
 
 Status Client::check_blob_access(const Repository& repository, const Keychain& keychain,
                                  const Descriptor& blob, const std::stop_token& stop_token) {
+  if (blob.raw_file)
+    return check_blob_access(repository, keychain, get_served_blob(blob), stop_token);
   // GET rather than HEAD: some registries refuse HEAD, and it would prove a weaker permission.
   BlobDownload download(blob.size, {0, std::min<std::uint64_t>(blob.size, 1)}, kDiscardingSink,
                         state_->blob_bytes);
@@ -612,7 +634,8 @@ Status Client::probe_endpoint(const Repository& repository, const Keychain& keyc
   BlobDownload download(kUnknownSize, {0, 1}, kDiscardingSink, state_->blob_bytes);
   const Attempt<void> result = state_->endpoint_client.attempt_request(
       endpoints[endpoint_index],
-      {repository, keychain, "blobs/" + blob.digest.to_string(), download, stop_token});
+      {repository, keychain, "blobs/" + get_served_blob(blob).digest.to_string(), download,
+       stop_token});
   return result ? Status{} : tl::unexpected(result.error().error);
 }
 

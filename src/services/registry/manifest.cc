@@ -131,15 +131,21 @@ Result<Manifest> parse_image_manifest(const Json& document, const Platform& plat
   static const std::set<std::string> image_config_types = {
       "application/vnd.oci.image.config.v1+json", "application/vnd.docker.container.image.v1+json",
       "application/octet-stream", ""};
-  if (!image_config_types.contains(config_type)) {
+  const bool is_model = config_type == "application/vnd.cncf.model.config.v1+json";
+  if (!is_model && !image_config_types.contains(config_type)) {
     return make_error(ErrorCode::invalid_argument,
                       "the manifest describes no container image: its configuration has the type " +
                           quote_text(config_type));
   }
-  Manifest manifest{.config = std::move(config_descriptor)};
+  Manifest manifest{.config = std::move(config_descriptor), .is_model = is_model};
   for (const Json& entry : layers) {
     RACKPOOL_ASSIGN(layer, parse_layer_descriptor(entry));
-    if (is_layer_type(layer.media_type) && match_platform(entry, platform) != PlatformMatch::none) {
+    if (is_model && layer.media_type.ends_with(".raw")) {
+      manifest.raw_paths[manifest.layers.size()] =
+          get_string_member(get_member(entry, "annotations"), kModelPathAnnotation);
+    }
+    if (is_model || (is_layer_type(layer.media_type) &&
+                     match_platform(entry, platform) != PlatformMatch::none)) {
       manifest.layers.push_back(layer);
     }
     manifest.listed_blobs.push_back(std::move(layer));
@@ -192,12 +198,13 @@ Result<Manifest> parse_manifest(std::string_view text, const Platform& platform)
   return std::move(manifest);
 }
 
-Result<ImageConfig> parse_image_config(std::string_view text) {
+Result<ImageConfig> parse_image_config(std::string_view text, bool is_model) {
   RACKPOOL_ASSIGN(document, parse_json_object(text, "the image configuration"));
   ImageConfig config;
   // containerd reuses any local snapshot whose diffIDs it reads here, so RackPool must read and
   // verify the same ones, even if members are repeated.
-  RACKPOOL_ASSIGN(diff_ids, get_string_list(get_member(document, "rootfs"), "diff_ids"));
+  RACKPOOL_ASSIGN(diff_ids, is_model ? get_string_list(get_member(document, "modelfs"), "diffIds")
+                                     : get_string_list(get_member(document, "rootfs"), "diff_ids"));
   for (const std::string& diff_id : diff_ids) {
     const auto digest = Digest::parse(diff_id);
     if (!digest) {
@@ -206,6 +213,7 @@ Result<ImageConfig> parse_image_config(std::string_view text) {
     }
     config.diff_ids.push_back(*digest);
   }
+  if (is_model) return config;
   const Json& runtime = get_member(document, "config");
   RACKPOOL_ASSIGN(entrypoint, get_string_list(runtime, "Entrypoint"));
   RACKPOOL_ASSIGN(command, get_string_list(runtime, "Cmd"));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -30,6 +31,15 @@ struct Platform {
 // The size of a descriptor that states a negative one.
 inline constexpr std::uint64_t kUnknownSize = UINT64_MAX;
 
+inline constexpr const char* kModelPathAnnotation = "org.cncf.model.filepath";
+
+// See raw_file.h.
+struct RawFile {
+  std::string path;
+  ContentDigest digest;
+  std::uint64_t size = 0;
+};
+
 // Names a blob or a manifest of a repository.
 struct Descriptor {
   ContentDigest digest;
@@ -40,6 +50,8 @@ struct Descriptor {
   std::vector<std::string> urls;
   // The bytes themselves, not verified, or null.
   std::shared_ptr<const std::string> data;
+  // Set if this describes an archive around the file that the registry serves.
+  std::shared_ptr<const RawFile> raw_file;
 
   // Whether the bytes may come from elsewhere, and so prove no access to the repository's copy.
   [[nodiscard]] bool has_other_location() const { return !urls.empty() || data; }
@@ -79,6 +91,8 @@ struct ResolvedImage {
   RuntimeConfig runtime_config;
   // That of the document `resolved_digest`.
   bool is_checkpoint = false;
+  // Whether it is a ModelPack artifact instead of a container image.
+  bool is_model = false;
   // Any indexes, the manifest and the configuration, in that order. Empty if they are too large.
   std::vector<Document> documents;
 };
@@ -92,6 +106,9 @@ struct Manifest {
   std::vector<Descriptor> layers;
   // Whether the document has the annotation that marks a CRIU checkpoint of a container.
   bool is_checkpoint = false;
+  bool is_model = false;
+  // The annotated paths of a model's raw layers, by their index.
+  std::map<std::size_t, std::string> raw_paths;
 };
 
 struct ImageConfig {
@@ -104,6 +121,6 @@ struct ImageConfig {
 
 // Parses an index or a manifest. Fails with `not_found` if an index has no entry for `platform`.
 [[nodiscard]] Result<Manifest> parse_manifest(std::string_view text, const Platform& platform);
-[[nodiscard]] Result<ImageConfig> parse_image_config(std::string_view text);
+[[nodiscard]] Result<ImageConfig> parse_image_config(std::string_view text, bool is_model = false);
 
 }  // namespace rackpool::registry

@@ -56,6 +56,8 @@ class OptimizeCommand : public cli::Command {
     RACKPOOL_ASSIGN(resolved, client.resolve_image(reference, keychain));
     if (resolved.layers.empty())
       return make_error(ErrorCode::invalid_argument, "the image has no layers");
+    if (resolved.is_model)
+      return make_error(ErrorCode::invalid_argument, "a model artifact has no start to record");
     RACKPOOL_TRY(uploader.check_push_access());
     report_step(concatenate("downloading ", resolved.layers.size(), " layers"));
     LocalImage image;

@@ -93,6 +93,10 @@ std::string encode_record(const ImageRecord& record) {
                       {"has_origin", layer.has_origin},
                       {"origin_endpoints", layer.origin_endpoints}});
     if (!layer.table_name.empty()) layers.back()["table_name"] = layer.table_name;
+    if (const auto& file = layer.blob.raw_file) {
+      layers.back()["raw_file"] = {
+          {"path", file->path}, {"digest", file->digest.to_string()}, {"size", file->size}};
+    }
     if (layer.claimed_diff_id) {
       layers.back()["claimed_diff_id"] = layer.claimed_diff_id->to_string();
       layers.back()["is_unverified"] = layer.is_unverified;
@@ -160,6 +164,12 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
     if (std::string data = layer.value("data", "");
         !data.empty() && data.size() == added.blob.size) {
       added.blob.data = std::make_shared<const std::string>(std::move(data));
+    }
+    if (const auto file = layer.find("raw_file"); file != layer.end()) {
+      added.blob.raw_file = std::make_shared<const registry::RawFile>(registry::RawFile{
+          file->at("path"),
+          registry::ContentDigest::parse(file->at("digest").get<std::string>()).value(),
+          file->at("size")});
     }
     added.diff_id = get_digest(layer.at("diff_id"));
     added.size_bytes = layer.value("size_bytes", added.size_bytes);

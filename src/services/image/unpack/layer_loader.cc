@@ -6,6 +6,7 @@
 #include "core/base/errors.h"
 #include "services/image/decode/gzip_decoder.h"
 #include "services/image/unpack/archive_reader.h"
+#include "services/registry/raw_file.h"
 #include "services/registry/text.h"
 
 namespace rackpool::image {
@@ -18,17 +19,24 @@ constexpr std::size_t kSpeculationBlockBytes = 4 << 20;
 constexpr std::size_t kInputQueueLength = 10;
 constexpr std::size_t kOutputQueueLength = 6;
 constexpr std::uint64_t kEmptyTarBytes = 1024;
+constexpr registry::ByteRange kWholeRange{0, UINT64_MAX};
 
 // Passes a sequence of blocks to a hasher, on a thread of its own.
 class HashStage {
  public:
-  HashStage(std::size_t queue_length, registry::Hasher& hasher)
-      : blocks_(queue_length), hasher_(hasher) {}
+  // It skips the bytes outside `range`.
+  HashStage(std::size_t queue_length, registry::Hasher& hasher, registry::ByteRange range)
+      : blocks_(queue_length), hasher_(hasher), range_(range) {}
   ~HashStage() { blocks_.close(); }
 
   [[nodiscard]] Status start() {
     return start_thread(thread_, [this] {
-      while (const auto block = blocks_.pop()) hasher_.update(block->get_bytes());
+      while (const auto block = blocks_.pop()) {
+        const std::uint64_t offset = std::min<std::uint64_t>(range_.offset, block->size);
+        const std::uint64_t size = std::min(range_.length, block->size - offset);
+        hasher_.update(block->get_bytes().subspan(offset, size));
+        range_ = {range_.offset - offset, range_.length - size};
+      }
     });
   }
 
@@ -43,6 +51,8 @@ class HashStage {
  private:
   Channel<Block> blocks_;
   registry::Hasher& hasher_;
+  // Relative to the next block.
+  registry::ByteRange range_;
   std::jthread thread_;
 };
 
@@ -122,14 +132,16 @@ class LayerLoader {
     RACKPOOL_TRY(status_);
     blob_hash_.finish();
     stream_hash_.finish();
-    if (const auto digest = blob_hasher_.finish_content(); digest != request_.blob.digest) {
+    if (const auto digest = blob_hasher_.finish_content(); digest != served_digest_) {
       return make_error(ErrorCode::corrupt,
                         concatenate("digest mismatch: the bytes have digest ", digest.to_string()));
     }
     // A file system image, such as EROFS, begins with the zeros that end an empty archive.
     if (!claims_tar_archive() && listing_.entries.empty() && summary_.stream_bytes > kEmptyTarBytes)
       return make_media_type_error();
-    summary_.diff_id = stream_hasher_.finish();
+    summary_.diff_id = request_.blob.raw_file
+                           ? Digest::parse(request_.blob.digest.to_string()).value()
+                           : stream_hasher_.finish();
     return write_table();
   }
 
@@ -285,10 +297,14 @@ class LayerLoader {
   BufferPool speculation_buffers_{kSpeculationBlockBytes};
   Channel<InputItem> input_{kInputQueueLength};
   Channel<Block> output_{kOutputQueueLength};
-  registry::Hasher blob_hasher_{request_.blob.digest};
+  const registry::ContentDigest served_digest_ = registry::get_served_blob(request_.blob).digest;
+  registry::Hasher blob_hasher_{served_digest_};
   registry::Hasher stream_hasher_;
-  HashStage blob_hash_{kInputQueueLength, blob_hasher_};
-  HashStage stream_hash_{kOutputQueueLength, stream_hasher_};
+  HashStage blob_hash_{
+      kInputQueueLength, blob_hasher_,
+      request_.blob.raw_file ? registry::get_served_range(request_.blob) : kWholeRange};
+  HashStage stream_hash_{kOutputQueueLength, stream_hasher_,
+                         request_.blob.raw_file ? registry::ByteRange() : kWholeRange};
 
   std::mutex mutex_;
   Status status_;
