@@ -17,8 +17,8 @@ constexpr auto kSpinDuration = std::chrono::microseconds(100);
 // A worker wakes another after finding this many requests in a row already waiting. One miss sends
 // up to three, which one worker answers sooner than it wakes a second.
 constexpr std::size_t kMinBacklogCount = 3;
-// This many workers keep up with a replay. More only wake each other, wait for the lock that a
-// preempted one holds, and make the batches of a remote pool smaller.
+// This many workers keep up with a replay. More only wake each other, and wait for the lock that a
+// preempted one holds. A remote pool gets half as many, whose batches are then larger.
 constexpr std::size_t kMinWorkerCount = 4;
 constexpr std::size_t kCoresPerWorker = 8;
 
@@ -35,9 +35,10 @@ Result<std::unique_ptr<FuseChannel>> FuseChannel::create(MountDescriptors descri
   channel->answer_batch_ = answer_batch;
   channel->has_network_latency_ = has_network_latency;
   const std::size_t core_count = std::thread::hardware_concurrency();
+  const std::size_t worker_count =
+      std::max(std::min(core_count, kMinWorkerCount), core_count / kCoresPerWorker);
   channel->worker_limit_ = std::clamp<std::size_t>(
-      std::max(std::min(core_count, kMinWorkerCount), core_count / kCoresPerWorker), 2,
-      kMaxWorkerCount);
+      has_network_latency ? worker_count / 2 : worker_count, 2, kMaxWorkerCount);
   RACKPOOL_ASSIGN(journal, RequestJournal::open(descriptors.journal));
   channel->journal_ = std::move(journal);
 
