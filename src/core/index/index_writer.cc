@@ -45,6 +45,16 @@ std::size_t get_prefix_bytes(const Key& key) {
   return round_up(sizeof(ObjectHeader) + key.tenant.size() + key.name.size(), kLineBytes);
 }
 
+// Returns the load of up to `max_bytes` of the block of `slot` into `output`, which it advances.
+[[gnu::always_inline]] inline CachedLoad plan_prefix_load(Slot slot, std::size_t max_bytes,
+                                                          std::byte*& output) {
+  RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
+  const std::size_t size = std::min<std::size_t>(max_bytes, slot.get_block_bytes());
+  CachedLoad load{slot.get_offset(), {std::exchange(output, output + size), size}, true};
+  if (RACKPOOL_MUTANT(skip_prefix_invalidate)) load.invalidate_first = false;
+  return load;
+}
+
 }  // namespace
 
 void IndexWriter::grow_scratch(std::size_t commit_count) {
@@ -89,16 +99,8 @@ void IndexWriter::record_damage(Slot slot) {
     if (attempt.matches == 0) continue;
     const Slot slot(attempt.words[std::countr_zero(attempt.matches)]);
     if (!slot.is_in_bounds(layout_)) continue;
-    RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
-    const MutableBytes prefix(
-        output, std::min<std::size_t>(get_prefix_bytes(probe.key), slot.get_block_bytes()));
-    CachedLoad& load = loads_[load_count++];
-    load.offset = slot.get_offset();
-    load.output = prefix;
-    load.invalidate_first = true;
-    if (RACKPOOL_MUTANT(skip_prefix_invalidate)) load.invalidate_first = false;
-    attempt.first_prefix = prefix;
-    output += prefix.size();
+    attempt.first_prefix =
+        (loads_[load_count++] = plan_prefix_load(slot, get_prefix_bytes(probe.key), output)).output;
   }
   if (load_count != 0) port_.load_batch({loads_.data(), load_count});
 }
@@ -296,6 +298,25 @@ void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_ab
   } else {
     commit_counted_erases(appender);
   }
+  // The winners of all lost races are loaded in one round trip.
+  std::byte* output = prefixes_.data();
+  std::size_t load_count = 0;
+  for (std::size_t index = 0; index < changes_.size(); ++index) {
+    if (changes_[index].result == changes_[index].expected) [[likely]]
+      continue;
+    Attempt& attempt = attempts_[index];
+    const Commit& commit = *attempt.commit;
+    const Slot winner(changes_[index].result);
+    attempt.first_prefix = {};
+    if (!supersedes_writes_ || commit.expected || commit.object.is_empty() || attempt.is_insert() ||
+        !attempt.version || winner.get_tag() != commit.probe.tag || !winner.is_in_bounds(layout_))
+      continue;
+    // The reserved capacity keeps the earlier loads' outputs in place.
+    grow_to(prefixes_, (load_count + 1) * kMaxPrefixBytes);
+    attempt.first_prefix =
+        (loads_[load_count++] = plan_prefix_load(winner, kMaxPrefixBytes, output)).output;
+  }
+  if (load_count != 0) port_.load_batch({loads_.data(), load_count});
   std::size_t insert_count = 0;
   for (std::size_t index = 0; index < changes_.size(); ++index) {
     const Attempt& attempt = attempts_[index];
@@ -358,16 +379,13 @@ Outcome IndexWriter::try_commit_transaction(std::span<Commit* const> commits, bo
 // asserted its predecessor, so nothing can be ordered before it.
 Outcome IndexWriter::get_lost_race_outcome(const Attempt& attempt, Slot winner) {
   if (winner.get_word() == kAllOnes) return Outcome::unknown;
-  const Commit& commit = *attempt.commit;
-  if (!supersedes_writes_ || commit.expected || commit.object.is_empty() ||
-      winner.get_tag() != commit.probe.tag || !attempt.version || budget_.is_exhausted()) {
+  if (attempt.first_prefix.empty()) return Outcome::retry;
+  const auto header = match_object(attempt.commit->probe, winner, attempt.first_prefix);
+  if (!header) return Outcome::retry;
+  if (!header->is_unconditional && !RACKPOOL_MUTANT(supersede_by_conditional_write))
     return Outcome::retry;
-  }
-  std::optional<Occupant> occupant = examine_slot(commit.probe, winner);
-  if (!occupant || !occupant->version) return Outcome::retry;
-  if (RACKPOOL_MUTANT(supersede_by_conditional_write)) occupant->is_unconditional = true;
-  if (RACKPOOL_MUTANT(supersede_by_evacuation)) occupant->version = kAbsent;
-  if (!occupant->is_unconditional || occupant->version == attempt.version) return Outcome::retry;
+  if (header->get_version(layout_) == attempt.version && !RACKPOOL_MUTANT(supersede_by_evacuation))
+    return Outcome::retry;
   RACKPOOL_EVENT(write_superseded);
   return Outcome::superseded;
 }

@@ -546,7 +546,9 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
     return make_error(ErrorCode::outcome_unknown, make_fenced_error(port_).value().message +
                                                       "; the write took effect once or never");
   }
-  if (!RACKPOOL_MUTANT(skip_write_attachment_check)) RACKPOOL_TRY(check_attached(port_));
+  // Every outcome follows a load of the key's buckets.
+  if (!RACKPOOL_MUTANT(skip_write_attachment_check) && !port_.confirm_round_trips())
+    return make_fenced_error(port_);
   switch (outcome) {
     case Outcome::superseded:
       return {};

@@ -232,6 +232,11 @@ void ShardState::execute_operations(const Request& request, std::vector<std::byt
   for (std::size_t index = 0; index < request.header.entry_count; ++index)
     prefetch_word(request.get_entry<ShardOperation>(index).offset);
   response.reserve(response.size() + request.header.entry_count * kWordBytes);
+  // Overlaps the cache misses of the atomics, each of which would wait for its own.
+  for (std::size_t index = 0; index < request.header.entry_count; ++index) {
+    const PoolOffset offset = request.get_entry<ShardOperation>(index).offset;
+    if (device_.is_word(offset)) __builtin_prefetch(device_.get_address(offset));
+  }
   for (std::size_t index = 0; index < request.header.entry_count; ++index) {
     WordOperation operation = request.get_entry<ShardOperation>(index).decode();
     chain.execute_operation(operation, [&](WordOperation& plain) {
