@@ -10,6 +10,7 @@ import sys
 import tempfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -48,6 +49,8 @@ SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "cold_rack": waiting_starts.measure_cold_rack,
     "cold": idle_rack.measure_cold_starts,
     "load_tcp": lambda harness: measure_sustained_load(harness, "over TCP", "--transport=tcp"),
+    "starts_tcp": lambda harness: measure_sustained_load(
+        replace(harness, load_factor=0.0001), "over TCP without index load", "--transport=tcp"),
 }
 
 

@@ -270,7 +270,7 @@ struct Benchmark {
   void compare_batch_scaling() {
     const Settings values = make_settings(options, /*has_values=*/true, /*has_pages=*/false);
     const Settings settings = assign_devices(values, 8, 8);
-    const std::size_t client_count = 2 * settings.client_cores.size();
+    const std::size_t client_count = settings.client_cores.size();
     TcpRack small_rack(assign_devices(values, 3, 8), client_count);
     compare_batches(settings, client_count,
                     {"3 devices", std::bind_front(&TcpRack::make_batch_step, &small_rack), 2.2,
@@ -317,7 +317,10 @@ int main(int argc, char** argv) {
   parser.add_option("--samples", options.samples_file,
                     "Add every run to this JSON file, and report the medians of all runs in it");
   parser.add_flag("--quick", options.is_quick, "Use less data and shorter runs");
-  parser.add_option("--parts", options.parts, "The comparisons to run")
+  parser
+      .add_option(
+          "--parts", options.parts,
+          "The comparisons to run. Those of several devices are in the default from 16 cores on")
       ->check(CLI::IsMember(kParts));
   parser.add_option("--batch-sizes", options.batch_sizes, "The keys in one lookup request")
       ->check(CLI::Range(1, 4096));
@@ -332,6 +335,8 @@ int main(int argc, char** argv) {
                   "The cores of the servers, and of the clients")
       ->check(CLI::Range(1U, std::max(rackpool::get_core_count() / 2, 1U)));
   CLI11_PARSE(parser, argc, argv);
+  if (parser.count("--parts") == 0 && !options.is_quick && rackpool::get_core_count() >= 16)
+    options.parts.insert(options.parts.end(), {"redis", "read-scaling", "batch-scaling"});
   // With a private mount namespace, the pools' tmpfs mounts end with this process however it ends.
   if (unshare(CLONE_NEWNS) == 0) mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr);
   try {
