@@ -44,15 +44,6 @@ struct LoopState {
 // Null outside the event loops.
 thread_local LoopState* current_loop = nullptr;
 
-// Closes the connection of a machine that has fallen silent.
-void enable_keepalive(int socket) {
-  for (const auto& [level, name, value] :
-       {std::array{SOL_SOCKET, SO_KEEPALIVE, 1}, std::array<int, 3>{IPPROTO_TCP, TCP_KEEPIDLE, 60},
-        std::array<int, 3>{IPPROTO_TCP, TCP_KEEPINTVL, 1}}) {
-    setsockopt(socket, level, name, &value, sizeof value);
-  }
-}
-
 class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransport {
  public:
   explicit EpollDeviceServer(DeviceServerOptions options)
@@ -168,7 +159,6 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
     ProcessLocalDescriptor socket = ProcessLocalDescriptor::create(
         [&] { return ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK); });
     if (!socket) return std::this_thread::sleep_for(kReconnectInterval);
-    enable_keepalive(socket.get());
     const std::size_t loop_index =
         get_first_handshake_loop() + socket.get() % handshake_loop_count_;
     connections_.add_connection(

@@ -3,6 +3,7 @@
 #include "core/base/cores.h"
 #include "core/base/errors.h"
 #include "core/fabric/transport/spin_policy.h"
+#include "core/fabric/transport/tcp/socket_calls.h"
 #include "services/pool_process/client_connection.h"
 
 #include <boost/asio/executor_work_guard.hpp>
@@ -22,17 +23,10 @@ constexpr Duration kAcceptRetryDelay = 50ms;
 // Shorter than the start of a process that could open a copy of the pool file.
 constexpr Duration kProgressInterval = 4ms;
 
-// Closes the connection of a machine that has fallen silent. Most connections are idle, and
-// frequent probes of them would be thousands of packets a second in a large rack.
 void configure_socket(Socket& socket) {
-  const auto set_option = [&](int level, int name, int value) {
-    setsockopt(socket.native_handle(), level, name, &value, sizeof value);
-  };
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 60);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
+  configure_accepted_socket(socket.native_handle());
+  const int timeout_ms = 10'000;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
 }
 
 class EventLoop {

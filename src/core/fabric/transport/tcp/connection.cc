@@ -7,7 +7,7 @@
 #include "core/base/process_local.h"
 #include "core/base/running_time.h"
 #include "core/fabric/transport/spin_policy.h"
-#include "core/fabric/transport/tcp/endpoint.h"
+#include "core/fabric/transport/tcp/socket_calls.h"
 #include "core/fabric/transport/tcp/tls_engine.h"
 
 #include <boost/asio/ssl/error.hpp>
@@ -35,20 +35,9 @@ class DeadlineSocket {
  public:
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
-  // Replaces the socket. Sets errno if it returns false.
-  bool start_connect(const Endpoint& endpoint) {
-    descriptor_ = ProcessLocalDescriptor::create([&] {
-      return ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
-    });
-    const int is_enabled = 1;
-    return descriptor_ &&
-           setsockopt(get_descriptor(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled) ==
-               0 &&
-           (::connect(get_descriptor(), endpoint.data(), endpoint.size()) == 0 ||
-            errno == EINPROGRESS);
+  void replace_descriptor(ProcessLocalDescriptor descriptor) {
+    descriptor_ = std::move(descriptor);
   }
-
-  void close() { descriptor_ = {}; }
 
   void set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension) {
     deadline_ = deadline;
@@ -99,22 +88,13 @@ class DeadlineSocket {
               : std::clamp(extension_->load(), deadline_, add_saturating(deadline_, kMaxExtension));
       const Duration remaining =
           std::clamp(deadline - now, Duration{}, RunningTime::kMaxCountedStep / 2);
-      const timespec timeout{.tv_sec = remaining.count() / std::nano::den,
-                             .tv_nsec = remaining.count() % std::nano::den};
-      const bool is_ready = ppoll(&request, 1, &timeout, nullptr) > 0;
+      const bool is_ready = wait_for_sockets({&request, 1}, remaining);
       error = is_ready ? SystemError() : asio::error::timed_out;
       if (is_ready || remaining == Duration::zero()) return is_ready;
     }
   }
 
  private:
-  // Returns the size in `result`, which is that of a `recv` or `send` of at least one byte.
-  static std::size_t check_transfer(ssize_t result, SystemError& error) {
-    error.assign(result < 0 ? errno : 0, boost::system::system_category());
-    if (result == 0) error = asio::error::eof;
-    return std::max<ssize_t>(result, 0);
-  }
-
   ProcessLocalDescriptor descriptor_;
   TimePoint deadline_;
   TimePoint step_start_;
@@ -133,17 +113,13 @@ struct Connection::Transport {
     const std::scoped_lock lock(mutex);
     error = asio::error::operation_aborted;
     if (is_shut_down) return false;
-    if (socket.start_connect(endpoint)) return true;
-    error.assign(errno, boost::system::system_category());
-    return false;
+    socket.replace_descriptor(tcp::start_connect(endpoint, error));
+    return !error;
   }
 
   bool connect(const Endpoint& endpoint) {
     if (!start_connect(endpoint) || !socket.wait_until_ready(POLLOUT, error)) return false;
-    int result = 0;
-    socklen_t size = sizeof result;
-    getsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ERROR, &result, &size);
-    error.assign(result, boost::system::system_category());
+    error = get_connect_error(socket.get_descriptor());
     return !error;
   }
 
@@ -227,7 +203,7 @@ void Connection::shut_down() {
 
 void Connection::close() {
   const std::scoped_lock lock(transport_->mutex);
-  transport_->socket.close();
+  transport_->socket.replace_descriptor({});
 }
 
 tl::unexpected<Error> Connection::describe_failure() const {

@@ -15,11 +15,6 @@ constexpr std::size_t kReceiveBytes = std::size_t{128} << 10;
 // A part of at least this size is encrypted without a copy, into records of its own.
 constexpr std::size_t kMinUncopiedBytes = std::size_t{8} << 10;
 
-void disable_delay(int socket) {
-  const int is_enabled = 1;
-  setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled);
-}
-
 }  // namespace
 
 MessageStream::MessageStream(asio::ssl::context& context, const Result<Endpoint>& endpoint)
@@ -28,20 +23,12 @@ MessageStream::MessageStream(asio::ssl::context& context, const Result<Endpoint>
     error_ = asio::error::host_not_found;
     return;
   }
-  socket_ = ProcessLocalDescriptor::create([&] {
-    return ::socket(endpoint->protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
-  });
-  if (!socket_ ||
-      (::connect(socket_.get(), endpoint->data(), endpoint->size()) != 0 && errno != EINPROGRESS)) {
-    error_.assign(errno, boost::system::system_category());
-    return;
-  }
-  disable_delay(socket_.get());
+  socket_ = start_connect(*endpoint, error_);
 }
 
 MessageStream::MessageStream(asio::ssl::context& context, ProcessLocalDescriptor socket)
     : socket_(std::move(socket)), tls_(context, TlsRole::pool_process), is_client_(false) {
-  disable_delay(socket_.get());
+  configure_accepted_socket(socket_.get());
 }
 
 // A refused connection thus costs no key exchange.
@@ -50,10 +37,7 @@ bool MessageStream::finish_connect() {
   pollfd request{.fd = socket_.get(), .events = POLLOUT};
   if (::poll(&request, 1, 0) <= 0) return false;
   is_connecting_ = false;
-  int result = 0;
-  socklen_t size = sizeof result;
-  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &result, &size);
-  error_.assign(result, boost::system::system_category());
+  error_ = get_connect_error(socket_.get());
   if (!error_) tls_.continue_handshake(error_);
   return !error_;
 }
@@ -101,9 +85,11 @@ void MessageStream::queue_bytes(Bytes bytes) {
   tls_.encrypt_output(bytes, error_);
 }
 
-void MessageStream::check_transfer(ssize_t result) {
-  if (result == 0) error_ = asio::error::eof;
-  if (result < 0 && errno != EAGAIN) error_.assign(errno, boost::system::system_category());
+std::size_t MessageStream::record_transfer(ssize_t result) {
+  SystemError error;
+  const std::size_t size = check_transfer(result, error);
+  if (error && error != asio::error::would_block) error_ = error;
+  return size;
 }
 
 void MessageStream::send_queued() {
@@ -111,10 +97,9 @@ void MessageStream::send_queued() {
   while (finish_connect()) {
     if (tls_.is_established()) tls_.refill_output(output_, error_);
     if (error_ || ciphertext.get_size() == 0) return;
-    const ssize_t size =
-        ::send(socket_.get(), ciphertext.get_bytes().data(), ciphertext.get_size(), MSG_NOSIGNAL);
-    check_transfer(size);
-    if (size <= 0) return;
+    const std::size_t size = record_transfer(
+        ::send(socket_.get(), ciphertext.get_bytes().data(), ciphertext.get_size(), MSG_NOSIGNAL));
+    if (size == 0) return;
     ciphertext.consume(size);
   }
 }
@@ -126,9 +111,8 @@ bool MessageStream::receive_plaintext() {
     if (size != 0 || error_) return size != 0;
   }
   const MutableBytes space = tls_.get_input().reserve(kReceiveBytes);
-  const ssize_t size = ::recv(socket_.get(), space.data(), space.size(), 0);
-  check_transfer(size);
-  if (size <= 0) return false;
+  const std::size_t size = record_transfer(::recv(socket_.get(), space.data(), space.size(), 0));
+  if (size == 0) return false;
   tls_.get_input().commit(size);
   if (is_client_) progress_time_ = get_system_runtime().get_time();
   if (tls_.is_established()) return true;
@@ -172,13 +156,6 @@ std::optional<MessageKind> MessageStream::peek_kind() {
 
 Result<Endpoint> resolve_endpoint(const std::string& address) {
   return resolve_address(address).map([](const auto& endpoints) { return endpoints.front(); });
-}
-
-void wait_for_sockets(std::span<pollfd> requests, Duration timeout) {
-  timeout = std::max(timeout, Duration::zero());
-  const timespec time{.tv_sec = timeout.count() / std::nano::den,
-                      .tv_nsec = timeout.count() % std::nano::den};
-  ppoll(requests.data(), requests.size(), &time, nullptr);
 }
 
 }  // namespace rackpool::tcp

@@ -2,12 +2,10 @@
 // Each request has one response with the same tag.
 #pragma once
 
-#include <poll.h>
-
 #include <optional>
 
-#include "core/base/process_local.h"
 #include "core/base/runtime.h"
+#include "core/fabric/transport/tcp/socket_calls.h"
 #include "core/fabric/transport/tcp/tls_engine.h"
 
 namespace rackpool::tcp {
@@ -79,7 +77,8 @@ class MessageStream {
   [[nodiscard]] bool receive_plaintext();
   // Returns whether the TCP connection exists, and then begins a client's handshake.
   [[nodiscard]] bool finish_connect();
-  void check_transfer(ssize_t result);
+  // As `check_transfer`, but a socket that would block is no error.
+  [[nodiscard]] std::size_t record_transfer(ssize_t result);
 
   ProcessLocalDescriptor socket_;
   TlsEngine tls_;
@@ -95,8 +94,5 @@ class MessageStream {
 
 // Returns the first endpoint of HOST:PORT.
 [[nodiscard]] Result<Endpoint> resolve_endpoint(const std::string& address);
-
-// Waits for any of `requests`, for at most `timeout`.
-void wait_for_sockets(std::span<pollfd> requests, Duration timeout);
 
 }  // namespace rackpool::tcp
