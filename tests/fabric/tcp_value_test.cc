@@ -1,4 +1,4 @@
-// Lookups over TCP, where a batch of a few large values is loaded in whole blocks.
+// Lookups over TCP, where a few ranges of large values are loaded with their headers.
 #include <fstream>
 
 #include "core/fabric/pool_file/pool_file.h"
@@ -57,6 +57,28 @@ TEST_F(TcpValueTest, ReadsEachRangeOfEachVersion) {
         EXPECT_EQ(get_or_throw(reader.get(kKey, to_mutable_bytes(output), offset)).size, size);
         ASSERT_TRUE(output == expected) << size << " " << offset << " " << output_size;
       }
+    }
+  }
+}
+
+TEST_F(TcpValueTest, RangeOfALargeValueTakesTwoRoundTrips) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const Port& port = detail::Access::get_state(session).get_member().port;
+  const std::string value = make_value(1, kMaxValueBytes);
+  for (const std::string& name : {std::string("k"), std::string(kMaxKeyBytes, 'k')}) {
+    ASSERT_THAT(session.put({"tenant", name}, to_bytes(value)), IsOk());
+    for (const std::size_t offset : {std::size_t{0}, 100 * kChunkBytes - 1, value.size() - 9000}) {
+      // The node's other threads add round trips to some of the repetitions.
+      std::uint64_t min_count = UINT64_MAX;
+      for (int repetition = 0; repetition < 1000 && min_count > 2; ++repetition) {
+        std::string output(9000, '?');
+        const std::uint64_t first_count = port.get_counters().round_trip_count;
+        ASSERT_THAT(session.get({"tenant", name}, to_mutable_bytes(output), offset), IsOk());
+        min_count = std::min(min_count, port.get_counters().round_trip_count - first_count);
+        ASSERT_TRUE(output == value.substr(offset, output.size())) << offset;
+      }
+      EXPECT_EQ(min_count, 2) << offset;
     }
   }
 }

@@ -10,7 +10,7 @@ namespace rackpool {
 namespace {
 
 // Up to this many bytes in a batch, one more copy costs less than a round trip over a network.
-constexpr std::size_t kMaxWholeBlockBytes = std::size_t{192} << 10;
+constexpr std::size_t kMaxWindowBytes = std::size_t{512} << 10;
 
 // Such a block is loaded whole, and gets a stamp.
 bool is_small(Slot slot) { return slot.get_size_class() <= get_size_class(kMaxSmallBlockBytes); }
@@ -46,10 +46,11 @@ void IndexReader::grow_scratch(std::size_t lookup_count) {
   words_.resize(kMaxKeySlotCount * count);
   searches_.resize(count);
   candidates_.resize(count);
-  loads_.resize(count);
-  const std::size_t whole_bytes = std::min(kMaxWholeBlockBytes, port_.get_round_trip_bytes());
-  objects_.reserve(count * kMaxSmallBlockBytes + whole_bytes);
-  other_object_.reserve(kMaxSmallBlockBytes + whole_bytes);
+  loads_.resize(2 * count);
+  objects_.reserve(count * kMaxSmallBlockBytes);
+  other_object_.reserve(kMaxSmallBlockBytes);
+  windows_.reserve(count);
+  window_bytes_.reserve(std::min(kMaxWindowBytes, port_.get_round_trip_bytes()));
   range_requests_.reserve(count);
   range_lookup_indexes_.reserve(count);
   ranges_.reserve_scratch(count);
@@ -86,11 +87,6 @@ void IndexReader::describe_failures() {
   if (block_bytes <= kMaxSmallBlockBytes) [[likely]] {
     return block_bytes;
   }
-  const bool is_loaded_whole =
-      block_bytes * batch.lookups.size() <=
-          std::min(kMaxWholeBlockBytes, port_.get_round_trip_bytes()) &&
-      batch.lookups[candidate.lookup_index].output.size() >= block_bytes / 2;
-  if (is_loaded_whole) return block_bytes;
   if (!assumes_key) return kMaxPrefixBytes;
   const Key& key = batch.lookups[candidate.lookup_index].key;
   return std::min(kMaxPrefixBytes,
@@ -163,10 +159,17 @@ void IndexReader::describe_failures() {
 
 void IndexReader::read_range(const Batch& batch, std::size_t lookup_index,
                              const RangeReader::Request& request, Bytes object) {
-  if (request.header.get_object_bytes() > object.size()) {
+  const auto [begin, end] = find_chunk_range(request);
+  const auto found = std::ranges::find_if(windows_, [&](const Window& window) {
+    return window.lookup_index == lookup_index && window.slot.get_word() == request.slot.get_word();
+  });
+  const Window window = found != windows_.end() ? *found : Window{.bytes = object};
+  if (object.size() < request.header.get_value_position() || begin < window.position ||
+      end > window.position + window.bytes.size()) {
     range_requests_.push_back(request);
     range_lookup_indexes_.push_back(lookup_index);
-  } else if (!copy_verified_range(request, object)) {
+  } else if (!copy_verified_range(request, object,
+                                  window.bytes.subspan(begin - window.position, end - begin))) {
     record_failure({&batch.lookups[lookup_index], batch.kind, request.slot}, ErrorCode::corrupt);
   }
 }
@@ -392,7 +395,8 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
 }
 
 [[gnu::always_inline]] inline std::size_t IndexReader::plan_loads(const Batch& batch,
-                                                                  std::size_t candidate_count) {
+                                                                  std::size_t candidate_count,
+                                                                  bool& has_large_block) {
   Candidate* const candidates = candidates_.data();
   CachedLoad* const loads = loads_.data();
   MutableBytes space = objects_;
@@ -403,6 +407,7 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
       loads[index++] = {candidate.slot.get_offset(), space.first(size),
                         plan_invalidation(candidate)};
       space = space.subspan(size);
+      has_large_block |= !is_small(candidate.slot);
     } else if (size == 0) {
       search_other_slots(batch, candidate, {});
       candidate = candidates[--candidate_count];
@@ -416,11 +421,63 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
   return candidate_count;
 }
 
+// The header is not known yet, so a prefix grows by the longest checksum table that its block can
+// hold, and a window covers its range wherever in that prefix the value begins.
+[[gnu::noinline]] std::size_t IndexReader::plan_windows(const Batch& batch,
+                                                        std::size_t candidate_count) {
+  struct Plan {
+    std::size_t prefix_bytes = 0;
+    std::size_t begin = 0;
+    std::size_t end = 0;
+  };
+  const auto make_plan = [&](std::size_t index) {
+    const Lookup& lookup = batch.lookups[candidates_[index].lookup_index];
+    const Slot slot = candidates_[index].slot;
+    const std::size_t block_bytes = slot.get_block_bytes();
+    if (is_small(slot) || lookup.output.empty() || lookup.offset >= block_bytes) return Plan{};
+    const std::size_t prefix_bytes =
+        loads_[index].output.size() +
+        round_up((block_bytes / kChunkBytes + 1) * kWordBytes, kLineBytes);
+    const std::size_t range_end = lookup.offset + std::min(lookup.output.size(), block_bytes);
+    return Plan{prefix_bytes, lookup.offset / kChunkBytes * kChunkBytes,
+                std::min(block_bytes, prefix_bytes + round_up(range_end, kChunkBytes))};
+  };
+  std::size_t total_bytes = 0;
+  for (std::size_t index = 0; index < candidate_count; ++index) {
+    const Plan plan = make_plan(index);
+    total_bytes += plan.prefix_bytes + plan.end - plan.begin;
+  }
+  if (total_bytes > std::min(window_bytes_.capacity(), port_.get_round_trip_bytes()))
+    return candidate_count;
+  grow_to(window_bytes_, total_bytes);
+  MutableBytes space = window_bytes_;
+  const auto take_space = [&](std::size_t size) {
+    return std::exchange(space, space.subspan(size)).first(size);
+  };
+  std::size_t load_count = candidate_count;
+  for (std::size_t index = 0; index < candidate_count; ++index) {
+    const Plan plan = make_plan(index);
+    if (plan.prefix_bytes == 0) continue;
+    CachedLoad& load = loads_[index];
+    load.output = take_space(plan.prefix_bytes);
+    const MutableBytes bytes = take_space(plan.end - plan.begin);
+    loads_[load_count++] = {load.offset + plan.begin, bytes, load.invalidate_first};
+    windows_.push_back(
+        {candidates_[index].lookup_index, candidates_[index].slot, plan.begin, bytes});
+  }
+  return load_count;
+}
+
 // Each step takes the whole group, so that the port issues all its loads together. Overlapping the
 // steps is slower; see journal/decisions/lookup-and-publish-speed.md.
 [[gnu::always_inline]] inline void IndexReader::look_up_group(const Batch& batch,
                                                               std::size_t count) {
-  const std::span loads(loads_.data(), plan_loads(batch, find_candidates(batch, count)));
+  bool has_large_block = false;
+  const std::size_t candidate_count =
+      plan_loads(batch, find_candidates(batch, count), has_large_block);
+  const bool may_have_windows = has_large_block && !port_.is_direct();
+  const std::span loads(loads_.data(),
+                        may_have_windows ? plan_windows(batch, candidate_count) : candidate_count);
   if (batch.needs_counts && !are_counts_current_ && !port_.is_direct()) {
     // Shards order no loads within a round trip, so the counts follow the slots with the objects.
     const std::array counts =
@@ -431,12 +488,13 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
     port_.load_batch(loads);
   }
   const Candidate* candidate = candidates_.data();
-  for (const CachedLoad& load : loads) {
+  for (const CachedLoad& load : loads.first(candidate_count)) {
     if (!deliver_object(batch, *candidate, load.output)) [[unlikely]] {
       search_other_slots(batch, *candidate, load.output);
     }
     ++candidate;
   }
+  if (may_have_windows) windows_.clear();
   if (!range_requests_.empty()) [[unlikely]] {
     read_large_values(batch.lookups);
   }

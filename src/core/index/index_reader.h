@@ -112,6 +112,15 @@ class IndexReader {
     std::array<std::uint16_t, kMaxLevelCount> pairs;
   };
 
+  // The bytes of a large block from `position`, loaded with its header to save a round trip. They
+  // reach the lookup's output only after the key and the checksums have matched.
+  struct Window {
+    std::size_t lookup_index = 0;
+    Slot slot;
+    std::size_t position = 0;
+    Bytes bytes;
+  };
+
   // The arguments of one call.
   struct Batch {
     ObjectKind kind;
@@ -149,7 +158,10 @@ class IndexReader {
                      Candidate*& candidate);
   // Fills `loads_` for the candidates that are in bounds, removes the others, and returns the
   // count.
-  std::size_t plan_loads(const Batch& batch, std::size_t candidate_count);
+  std::size_t plan_loads(const Batch& batch, std::size_t candidate_count, bool& has_large_block);
+  // Appends a load of each large candidate's window, unless they total too many bytes. Returns the
+  // number of all loads.
+  std::size_t plan_windows(const Batch& batch, std::size_t candidate_count);
   // How much of the block the second round trip loads. Zero if the slot is out of bounds. If it
   // `assumes_key`, a prefix is only long enough for the lookup's own key.
   [[nodiscard]] std::size_t get_load_bytes(const Batch& batch, const Candidate& candidate,
@@ -170,7 +182,7 @@ class IndexReader {
   // The general lookup in the buckets `lines`, which hold `words`, for the last two.
   void search_buckets(const Batch& batch, KeyLines lines, KeyWords words, const Candidate& loaded,
                       Bytes loaded_object);
-  // Copies from `object` if that holds the whole value, and otherwise queues `request`.
+  // Copies from `object` or the lookup's window if that holds the range, or else queues `request`.
   void read_range(const Batch& batch, std::size_t lookup_index, const RangeReader::Request& request,
                   Bytes object);
   void read_large_values(std::span<Lookup> lookups);
@@ -204,6 +216,8 @@ class IndexReader {
   std::vector<CachedLoad> loads_;
   LineAlignedVector<std::byte> objects_;
   LineAlignedVector<std::byte> other_object_;
+  std::vector<Window> windows_;
+  LineAlignedVector<std::byte> window_bytes_;
   std::vector<RangeReader::Request> range_requests_;
   std::vector<std::size_t> range_lookup_indexes_;
 };

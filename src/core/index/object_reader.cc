@@ -21,6 +21,22 @@ std::uint64_t read_checksum(Bytes table, std::size_t index) {
   return checksum;
 }
 
+// `chunks` are those of the value from `first_chunk` on. `prefix` is the object up to its value.
+bool are_chunks_intact(const ObjectHeader& header, std::uint64_t identity, Bytes prefix,
+                       std::size_t first_chunk, Bytes chunks) {
+  if (RACKPOOL_MUTANT(skip_checksums)) return true;
+  if (!header.is_large())
+    return header.value_checksum == ObjectHeader::compute_checksum(identity, 0, chunks);
+  const Bytes checksums = prefix.subspan(header.get_table_position());
+  for (std::size_t index = first_chunk; !chunks.empty(); ++index) {
+    const Bytes chunk = chunks.first(std::min(kChunkBytes, chunks.size()));
+    if (read_checksum(checksums, index) != ObjectHeader::compute_checksum(identity, index, chunk))
+      return false;
+    chunks = chunks.subspan(chunk.size());
+  }
+  return true;
+}
+
 bool shares_output(const RangeReader::Request& request,
                    std::span<const RangeReader::Request> requests) {
   return std::ranges::any_of(requests, [&](const RangeReader::Request& other) {
@@ -160,32 +176,26 @@ bool RangeReader::verify_chunks(const Request& request, const ChunkPlan& plan) c
   return true;
 }
 
-bool is_range_intact(const ObjectHeader& header, std::uint64_t identity, Bytes object,
-                     std::size_t offset, std::size_t size) {
-  if (RACKPOOL_MUTANT(skip_checksums)) return true;
-  const Bytes value = object.subspan(header.get_value_position(), header.value_size);
-  if (!header.is_large()) {
-    return header.value_checksum == ObjectHeader::compute_checksum(identity, 0, value);
-  }
-  const Bytes checksums = object.subspan(header.get_table_position());
-  for (std::size_t index = offset / kChunkBytes; index * kChunkBytes < offset + size; ++index) {
-    const std::size_t position = index * kChunkBytes;
-    const Bytes chunk = value.subspan(position, std::min(kChunkBytes, value.size() - position));
-    if (read_checksum(checksums, index) != ObjectHeader::compute_checksum(identity, index, chunk)) {
-      return false;
-    }
-  }
-  return true;
+bool is_value_intact(const ObjectHeader& header, std::uint64_t identity, Bytes object) {
+  return are_chunks_intact(header, identity, object, 0,
+                           object.subspan(header.get_value_position(), header.value_size));
 }
 
-bool copy_verified_range(const RangeReader::Request& request, Bytes object) {
+std::pair<std::size_t, std::size_t> find_chunk_range(const RangeReader::Request& request) {
+  const std::size_t position = request.header.get_value_position();
+  const std::size_t end = round_up(request.offset + request.output.size(), kChunkBytes);
+  return {position + request.offset / kChunkBytes * kChunkBytes,
+          position + std::min<std::size_t>(end, request.header.value_size)};
+}
+
+bool copy_verified_range(const RangeReader::Request& request, Bytes prefix, Bytes chunks) {
   const MutableBytes output = request.output;
-  if (!is_range_intact(request.header, request.identity, object, request.offset, output.size())) {
+  if (!are_chunks_intact(request.header, request.identity, prefix, request.offset / kChunkBytes,
+                         chunks)) {
     std::ranges::fill(output, std::byte{0});
     return false;
   }
-  std::memcpy(output.data(), &object[request.header.get_value_position() + request.offset],
-              output.size());
+  std::memcpy(output.data(), &chunks[request.offset % kChunkBytes], output.size());
   return true;
 }
 

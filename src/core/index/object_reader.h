@@ -141,12 +141,17 @@ class RangeReader {
   std::vector<std::uint64_t> hashes_;
 };
 
-// Verifies the chunks that hold a range of the value of `object`, which is loaded whole.
-[[nodiscard]] bool is_range_intact(const ObjectHeader& header, std::uint64_t identity, Bytes object,
-                                   std::size_t offset, std::size_t size);
+// Verifies the value of `object`, which is loaded whole.
+[[nodiscard]] bool is_value_intact(const ObjectHeader& header, std::uint64_t identity,
+                                   Bytes object);
 
-// Performs `request` on a large `object` that is already loaded whole. Returns false, with the
-// output zeroed, if the range is damaged.
-[[nodiscard]] bool copy_verified_range(const RangeReader::Request& request, Bytes object);
+// Returns the range of the object, from its first byte, with the chunks that `request` touches.
+[[nodiscard]] std::pair<std::size_t, std::size_t> find_chunk_range(
+    const RangeReader::Request& request);
+
+// Performs `request` on loaded bytes: `prefix` is the object up to its value, and `chunks` is the
+// range of `find_chunk_range`. Returns false, with the output zeroed, if that is damaged.
+[[nodiscard]] bool copy_verified_range(const RangeReader::Request& request, Bytes prefix,
+                                       Bytes chunks);
 
 }  // namespace rackpool

@@ -166,8 +166,7 @@ void ValueScanner::add_entry(const Candidate& candidate) {
   Bytes value;
   if (options_.reads_values) {
     if (header.get_object_bytes() > bytes.size() ||
-        !is_range_intact(header, header.compute_identity(probe.hash), bytes, 0,
-                         header.value_size)) {
+        !is_value_intact(header, header.compute_identity(probe.hash), bytes)) {
       ++damaged_count_;
       return;
     }

@@ -136,8 +136,7 @@ class IndexRepair {
     const std::optional<IdentifiedObject> object = identify_object(layout_, slot, block);
     if (!object || !is_slot_of_key(layout_, object->probe, offset)) return lost;
     const auto& [header, probe] = *object;
-    if (!is_range_intact(header, header.compute_identity(probe.hash), block, 0, header.value_size))
-      return lost;
+    if (!is_value_intact(header, header.compute_identity(probe.hash), block)) return lost;
     // The slot may be that of a larger version, which had the same address.
     return {slot.get_tag(), slot.get_offset(), get_size_class(header.get_object_bytes())};
   }
