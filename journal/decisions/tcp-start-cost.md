@@ -37,7 +37,47 @@ starts each. The first run had 43 s of steal time, and the others at most 1.1 s.
 Two guesses were wrong. Fewer event loops, which would sleep less often, only made the pool process the bottleneck. The pacer does not cause the
 queue. Polling was kept, because it doubles the rate of small lookups and the first row's steal time leaves its cost here uncertain.
 
-## Next
+## Batches
 
-The machine is saturated in every variant, so only fewer messages can help. The node knows a start's trace in advance, and could read its pages in
-batches of a few MiB ahead of the kernel's requests: about 300 round trips instead of 20,000. That is not built.
+| Option | Verdict |
+|---|---|
+| Read the trace's pages into a buffer ahead of the kernel's requests | One more copy, flow control between two processes, and no gain for other reads. Not built |
+| **A FUSE worker takes all waiting reads, up to 1 MiB, and answers them together** | Chosen. The replay and the kernel's read-ahead already queue many requests, and batches grow with the load |
+
+For each start of a 1.5 GB image, which reads 96 MB in 2,000 FUSE requests, on 12 cores of a busy machine. Rows are comparable
+within a group.
+
+| Variant | Pool process, s | Nodes, s | TCP segments | Batches |
+|---|---|---|---|---|
+| No batches | 0.41 | 0.42 | 14,100 | |
+| Batches, 12 workers | 0.23 | 0.38 | 6,300 | |
+| 4 workers | 0.20 | 0.34 | 5,800 | |
+| **2 workers** | 0.17 | 0.26 | 5,300 | |
+| | | | | |
+| 12 workers | 0.17 | 0.29 | 6,000 | 493 |
+| **2 workers** | 0.15 | 0.26 | 4,800 | 366 |
+| 2 workers, and no polling for the pool | 0.13 | 0.24 | 4,900 | 366 |
+
+The same at 11.1 starts a second of the 6 GB image, without faults, on a quiet machine of CPU family 25 without AVX-512. Each cell has two
+runs of 53 starts in one rack, and cached local files had a p99 of 0.27 s.
+
+| Variant | p99, s | Processor seconds of a start | Steal time, s |
+|---|---|---|---|
+| Batches, 4 workers | 2.24, 2.31; 1.88 in a third run | 3.23, 3.22; 3.11 | 7.8, 11.5; 0.3 |
+| No polling for responses above 128 KiB | 2.01, 1.96 | 3.06, 3.07 | 0.8, 1.6 |
+| No polling for the pool | 4.71, 2.24 | 3.16, 2.99 | 11.3, 3.0 |
+| No polling at all | 1.78, 1.89 | 2.89, 2.88 | 0.5, 0.7 |
+| 2 workers | 2.11, 1.79 | 3.13, 2.90 | 5.2, 0.2 |
+| The `file` back end | 0.42, 0.45 | 1.29, 1.21 | 0.1, 0.1 |
+
+At equal steal time, polling no longer changes the p99, so it stays. `SO_RCVLOWAT` made starts 30 times slower, and the cause was not examined.
+
+## Round trips beside the reads
+
+| Finding | Change |
+|---|---|
+| Reporting a hit to the evictor took one or two round trips for each segment | Two for a batch |
+| The thread that protects an image's pages had an eighth of all busy samples. It loaded 1.3 KB for each page, 64 pages at a time, and took up to four round trips for each segment | 128 bytes for each page, 512 at a time, and four round trips for 512 segments |
+| A read of part of a page took a third round trip, after the header | Up to 512 KiB of ranges are loaded with their headers, into private scratch. This replaces the load of whole blocks |
+
+The last two were timed only together.
