@@ -24,6 +24,7 @@ class IndexGrowthTest : public RackFixture {
     }
     names.push_back(make_name(count));
     std::vector<Lookup> lookups;
+    lookups.reserve(names.size());
     for (const std::string& name : names) lookups.push_back({{"a", name}});
     ASSERT_THAT(session.get_batch(lookups), IsOk());
     EXPECT_THAT(lookups.back().result, FailsWith(ErrorCode::not_found));

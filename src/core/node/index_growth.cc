@@ -103,7 +103,7 @@ class Grower {
   }
 
   Status wait_for_pending_level() {
-    const Status status = directory_.refresh(port_);
+    Status status = directory_.refresh(port_);
     RACKPOOL_TRY(wait_until([&] { return !status || !levels_.get_state().is_pending; }));
     return status;
   }

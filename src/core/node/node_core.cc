@@ -182,8 +182,7 @@ Status NodeCore::join() {
     detachment_reason_.store(reason);
     supervisor_.wake();
   };
-  if (const Status adoption = catch_exceptions([&] { return adopt_index_levels(*member); });
-      !adoption) {
+  if (Status adoption = catch_exceptions([&] { return adopt_index_levels(*member); }); !adoption) {
     member->stop();
     return adoption;
   }
