@@ -55,6 +55,7 @@ class HealthyPhase {
     });
     const std::uint32_t reader_count = rack_.get_node_count() / 16 + 1;
     std::vector<const Task*> readers;
+    readers.reserve(reader_count);
     for (std::uint32_t reader = 0; reader < reader_count; ++reader) {
       readers.push_back(&start_client(draw_node(), [&, reader](Client& client) {
         for (KeyIndex key = first_key + reader; key < world_.values.get_key_count();
