@@ -137,6 +137,8 @@ class TortureCommand : public Command {
                           "Devices of the pool, over TCP")
             ->check(CLI::Range(1U, daemon::kMaxDeviceCount).description(""))
             ->capture_default_str(),
+        parser.add_flag("--resize", options_.is_resized,
+                        "Grow the node count, the pool and its index during the run"),
         transport_option_ =
             parser.add_option("--transport", transport_, "How nodes reach the pool")
                 ->check(CLI::IsMember({"file", "tcp", "native"}))

@@ -64,7 +64,7 @@ Status prepare_history_directory(const std::filesystem::path& directory) {
 
 PoolOptions make_pool_options(const RunOptions& options) {
   PoolOptions pool = options.pool;
-  pool.node_count = options.node_count;
+  pool.node_count = options.is_resized ? options.node_count / 2 : options.node_count;
   const std::uint64_t bulk_key_count =
       options.load.has_bulk_load() ? options.load.bulk_key_count : 0;
   if (pool.pool_bytes == 0) {

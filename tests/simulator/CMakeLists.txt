@@ -53,6 +53,8 @@ if(RACKPOOL_SANITIZER)
   set(growth_seed_count 100)
 endif()
 add_simulator_test(seeds.growth --features growth --seed-count ${growth_seed_count})
+add_simulator_test(seeds.resize --features resize --seed-count ${growth_seed_count})
+add_simulator_test(seeds.resize_and_growth --features resize growth --seed-count ${growth_seed_count})
 math(EXPR growth_seed_count "${growth_seed_count} / 5")
 foreach(back_end devices mapped_devices)
   add_simulator_test(seeds.growth_on_${back_end} --features growth ${back_end}

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from device_fixtures import run_clients
 from rack_application import Application
 from rack_driver import BUILD_DIRECTORY, EXIT_FULL, EXIT_USAGE, needs_root, wait_until
 from test_full_file_system import mount_small_file_system  # noqa: F401
@@ -76,6 +77,14 @@ def test_full_pool_grows_sixteenfold_without_a_rejoin(make_rack, transport):
     assert "was fenced" not in rack.read_all_logs()
 
 
+@pytest.mark.deadline
+@for_each_transport
+def test_no_call_waits_for_a_growth(make_rack, transport):
+    rack = start_rack(make_rack, transport, pool_size="64MiB")
+    with run_clients(rack, max_call_duration_s=0.5):
+        rack.run_command("resize", pool_size="1GiB")
+
+
 @for_each_transport
 @pytest.mark.parametrize("has_pool_file", [False, True])
 def test_grown_pool_restarts_with_its_earlier_settings(make_rack, tmp_path, transport,
@@ -113,6 +122,18 @@ def test_grown_pool_is_restored_and_exported(make_rack, create_rack, tmp_path):
     restored.run_command("erase", "--all")
     restored.run_command("import", tmp_path / "backup")
     expect_values(restored, 60)
+
+
+def test_pool_of_several_devices_gains_nodes_and_keeps_them(make_rack):
+    options = {"devices": 3, "pool_threads": 1}
+    rack = make_rack(2, "128MiB", index_capacity=1024, **options)
+    rack.expect_error(EXIT_USAGE, "on several devices", "resize", pool_size="256MiB", nodes=3)
+    rack.run_command("resize", nodes=3, index_capacity=4096)
+    put_values(rack, range(5), node=2)
+    for nodes, index_capacity in [(2, 1024), (3, 4096)]:
+        rack.run_command("down", "--keep-pool")
+        rack.start_nodes(nodes, "128MiB", index_capacity=index_capacity, **options)
+        expect_values(rack, 5, node=2)
 
 
 def test_migrated_pool_grows(make_rack, pool_file):

@@ -59,6 +59,15 @@ def test_rack_of_several_devices_keeps_every_promise(tmp_path, transport):
     assert [kind for kind, count in report["faults"].items() if count == 0] == ["executor"]
 
 
+@pytest.mark.cores(4)
+@pytest.mark.parametrize("transport, device_count", [("file", 1), ("tcp", 1), ("native", 1),
+                                                     ("tcp", 3)])
+def test_growing_rack_keeps_every_promise(tmp_path, transport, device_count):
+    expect_pass(tmp_path / "report.json", "--resize", "--nodes", 8, "--transport", transport,
+                "--devices", device_count, "--duration", "15s", "--operations-per-s",
+                OPERATIONS_PER_S // 4)
+
+
 @pytest.mark.parametrize("transport", ["file", "tcp"])
 def test_large_caches_have_no_mismatch_without_wild_stores(tmp_path, transport):
     expect_pass(tmp_path / "report.json", "--nodes", 4, "--transport", transport, "--duration",

@@ -7,6 +7,7 @@
 
 #include "core/base/errors.h"
 #include "core/node/access.h"
+#include "core/node/pool_resize.h"
 #include "qualification/torture/checks/history_checker.h"
 #include "qualification/torture/load/bulk_load.h"
 #include "rackpool/page_cache.h"
@@ -125,8 +126,9 @@ class PoolAudit {
     RACKPOOL_TRY(run_shards([&](KeyAudit& audit, std::uint8_t shard) {
       return audit.erase_keys(present_keys[shard]);
     }));
-    const auto is_empty = [](const PoolStatus& status) {
-      return status.free_segment_bytes == status.capacity_bytes;
+    const std::uint64_t index_bytes = get_index_segment_bytes(session_.get_session());
+    const auto is_empty = [index_bytes](const PoolStatus& status) {
+      return status.free_segment_bytes + index_bytes == status.capacity_bytes;
     };
     RACKPOOL_ASSIGN(status, wait_for_pool(is_empty));
     record_audit(history_, Check::leak, 1,

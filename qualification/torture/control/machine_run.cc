@@ -7,6 +7,7 @@
 #include "core/base/errors.h"
 #include "qualification/torture/control/device_faults.h"
 #include "qualification/torture/control/final_audit.h"
+#include "qualification/torture/control/pool_growth.h"
 #include "qualification/torture/load/payload.h"
 #include "rackpool/node.h"
 #include "tools/rack/launcher.h"
@@ -52,6 +53,7 @@ Result<std::unique_ptr<MachineRun>> MachineRun::create(const RunOptions& options
                                                        bool is_reference) {
   RACKPOOL_ASSIGN(inspector, Inspector::open(get_checked(options.location)));
   RACKPOOL_ASSIGN(status, inspector.get_status());
+  if (options.is_resized) status.options.node_count = options.node_count;
   RACKPOOL_TRY(check_node_ids(options, status));
   if (is_reference) RACKPOOL_TRY(check_pool_is_unused(inspector));
 
@@ -134,6 +136,11 @@ Status MachineRun::start_nodes() {
   ::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &priority);
   for (const std::uint32_t node : supervisor_.list_nodes()) {
     RACKPOOL_TRY(check_running());
+    if (options_.is_resized && node == options_.node_count / 2) {
+      RACKPOOL_TRY(
+          wait_until("the first nodes to join", [&] { return count_live_nodes() >= node; }));
+      RACKPOOL_TRY(grow_node_ids(get_checked(options_.location), options_.node_count));
+    }
     RACKPOOL_TRY(supervisor_.start_node(node));
   }
   return {};
@@ -143,6 +150,11 @@ Status MachineRun::inject_faults() {
   const daemon::RackLayout rack{get_checked(options_.location).rack_directory};
   DeviceFaults device_faults(rack, options_.device_count, history_, options_.faults.seed);
   if (options_.faults.has_kind(FaultKind::device)) device_faults.start();
+  std::optional<PoolGrowth> growth;
+  if (options_.is_resized) {
+    growth.emplace(get_checked(options_.location), observer_.get_status()->options,
+                   options_.duration, /*keeps_size=*/options_.device_count > 1);
+  }
   const auto restart_pool = [&]() -> Status {
     RACKPOOL_TRY(options_.device_count > 1 ? device_faults.restart_all_devices()
                                            : rack::restart_pool_process(rack));
@@ -158,7 +170,8 @@ Status MachineRun::inject_faults() {
                      rack.directory, check_load_running, restart_pool},
                     options_.faults)
           .run(options_.duration));
-  return device_faults.stop();
+  RACKPOOL_TRY(device_faults.stop());
+  return growth ? growth->wait_for_completion() : Status{};
 }
 
 Status MachineRun::read_cold_source() {

@@ -25,6 +25,8 @@ struct RunOptions {
   PoolOptions pool{.cache_mode = CacheMode::adversarial};
   daemon::Transport transport = daemon::Transport::file;
   std::uint32_t device_count = 1;
+  // The pool starts with half of the node ids, and grows during the run.
+  bool is_resized = false;
 
   [[nodiscard]] bool has_own_pool_process() const {
     return !location && (transport != daemon::Transport::file || device_count > 1);

@@ -51,8 +51,10 @@ static_assert(sizeof(UsageWords) == kUsageWordCount * kWordBytes);
 
 std::vector<Segment> SegmentTable::load_owned() {
   // A failed node may have known of more segments.
-  if (!RACKPOOL_MUTANT(recover_only_known_segments)) layout_.refresh_size();
+  layout_.refresh_size();
   std::vector<std::uint64_t> words(layout_.get_segment_count());
+  if (RACKPOOL_MUTANT(recover_only_initial_segments))
+    words.resize(layout_.parameters.initial_segment_count);
   port_.load_words(layout_.geometry.get_permission_offset(SegmentId{0}), words);
   std::vector<Segment> segments;
   for (std::uint32_t id = 0; id < words.size(); ++id) {

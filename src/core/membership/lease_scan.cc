@@ -125,7 +125,7 @@ bool LeaseScanner::load_records() {
     }
     port_.execute(operations_);
     if (!port_.confirm_round_trips()) return false;
-    if (!layout_.has_spare_node_ids() || RACKPOOL_MUTANT(scan_only_known_nodes) ||
+    if (!layout_.has_spare_node_ids() ||
         layout_.decode_node_count(operations_.rbegin()[kReplicaCount].result) == node_count_) {
       return true;
     }
@@ -143,6 +143,7 @@ std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, DeadlineEpochs deadline
   LeaseScan result{.safe_epoch = epoch, .safe_epoch_limit = epoch};
   std::uint64_t max_lag = kMaxHealthyLagEpochs;
   for (std::uint64_t index = 0; index < node_count_ + layout_.get_application_count(); ++index) {
+    if (RACKPOOL_MUTANT(scan_only_initial_nodes) && index >= layout_.parameters.node_count) break;
     const NodeId id = layout_.get_usable_port(index, node_count_);
     const WordOperation* const loads = &operations_[kLoadsPerPort * index];
     const PortWord port = PortWord::decode(loads[0].result);

@@ -131,6 +131,11 @@ Status check_node_count(Session& session, std::uint64_t node_count) {
                     concatenate(prefix, " and ids for at most ", layout.parameters.node_capacity));
 }
 
+std::uint64_t get_index_segment_bytes(Session& session) {
+  const Layout& layout = detail::Access::get_state(session).get_member().layout;
+  return layout.levels->get_segment_count() * layout.geometry.get_segment_bytes();
+}
+
 Status grow_pool_bytes(Session& session, std::uint64_t pool_bytes,
                        const GrowthObserver& report_progress) {
   RACKPOOL_TRY(check_pool_bytes(session, pool_bytes));

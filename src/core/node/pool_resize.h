@@ -13,6 +13,9 @@ namespace rackpool {
 [[nodiscard]] Status check_pool_bytes(Session& session, std::uint64_t pool_bytes);
 [[nodiscard]] Status check_node_count(Session& session, std::uint64_t node_count);
 
+// Returns the size of the segments that hold the further levels of the index.
+[[nodiscard]] std::uint64_t get_index_segment_bytes(Session& session);
+
 using GrowthObserver = std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)>;
 
 // Both make that check, and return once every node that is not fenced has adopted the growth. The

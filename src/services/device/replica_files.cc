@@ -370,7 +370,7 @@ std::optional<SavedPool> load_saved_pool(const fs::path& directory) {
   if (!map) return std::nullopt;
   const Result<Layout> layout = Layout::parse(map->geometry);
   if (!layout) return std::nullopt;
-  return SavedPool{layout->get_options(), map->device_count};
+  return SavedPool{layout->get_options(), map->device_count, layout->get_initial_options()};
 }
 
 }  // namespace rackpool::device

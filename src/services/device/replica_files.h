@@ -55,8 +55,10 @@ class ReplicaFiles {
 void remove_local_access_files(const std::filesystem::path& rack_directory);
 
 struct SavedPool {
+  // Only running devices know how far the node count and the index have grown.
   PoolOptions options;
   std::uint32_t device_count = 0;
+  PoolOptions initial_options;
 };
 
 // Returns the pool of a device's memory or snapshot, if that has a map.

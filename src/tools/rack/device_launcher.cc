@@ -109,7 +109,10 @@ Status prepare_devices(RackChange& change, Settings& settings, std::uint32_t loc
                                                                 : std::nullopt));
     settings.pool = options;
   } else if (const std::optional<device::SavedPool> pool = find_device_pool(rack)) {
-    RACKPOOL_TRY(check_pool_matches(rack, settings, pool->options));
+    PoolOptions largest = pool->options;
+    largest.node_count = std::max(largest.node_count, settings.pool.node_count);
+    largest.index_capacity = std::max(largest.index_capacity, settings.pool.index_capacity);
+    RACKPOOL_TRY(check_pool_matches(rack, settings, largest));
     settings.pool = pool->options;
   }
   settings.pool.is_remote = true;

@@ -3,6 +3,7 @@
 #include "core/base/errors.h"
 #include "core/base/units.h"
 #include "core/node/access.h"
+#include "tools/rack/device_memory.h"
 
 namespace rackpool::rack {
 namespace {
@@ -27,10 +28,11 @@ Status check_pool_matches(const daemon::RackLayout& rack, daemon::Settings setti
   }
   daemon::Settings actual = settings;
   actual.pool = existing;
+  const std::optional<device::SavedPool> saved_pool = find_device_pool(rack);
   const PoolOptions initial =
       load_initial_pool_options(settings.pool_file.empty() ? rack.directory / "pool"
                                                            : settings.pool_file)
-          .value_or(existing);
+          .value_or(saved_pool ? saved_pool->initial_options : existing);
   // A setting may name any size that the pool has had. A migration can have shrunk it.
   const auto accept_earlier_size = [&](auto size, std::uint64_t unit = 1) {
     const auto [lowest, highest] = std::minmax(initial.*size, existing.*size);

@@ -7,7 +7,7 @@
 namespace rackpool::rack {
 
 // Fails with `invalid_argument` if a key in `settings.explicit_keys` has another value than in
-// `existing`, the options that the pool was created with.
+// `existing`, and than at any earlier time in the life of that pool.
 [[nodiscard]] Status check_pool_matches(const daemon::RackLayout& rack, daemon::Settings settings,
                                         const PoolOptions& existing);
 

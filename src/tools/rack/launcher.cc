@@ -16,6 +16,7 @@
 #include "services/daemon/pool_status.h"
 #include "services/support/files.h"
 #include "tools/rack/device_launcher.h"
+#include "tools/rack/device_memory.h"
 #include "tools/rack/existing_pool.h"
 #include "tools/rack/listen_address.h"
 #include "tools/rack/node_id.h"
@@ -193,8 +194,10 @@ Status start_all_processes(RackChange& change, Settings settings) {
                       concatenate((rack.directory / "pool").native(), " already exists"));
   }
   RACKPOOL_TRY(resolve_device_settings(rack, settings, /*reads_address_list=*/false));
+  const bool had_device_pool = find_device_pool(rack).has_value();
   RACKPOOL_ASSIGN(options, settings.device_count == 1 ? start_single_device(change, settings)
                                                       : launch_all_devices(change, settings));
+  if (had_device_pool) RACKPOOL_TRY(check_pool_matches(rack, settings, options));
   if (!change.has_created_pool()) heal_all_links(rack);
   // The settings file may be that of a rack on several machines.
   settings.pool_address.clear();
