@@ -35,6 +35,27 @@ comparing two term words is not enough, and gives six rules.
   fixed time after each request.
 - The mutant of rule 2 failed 1 seed in 3,000. Preempting loads during a copy made it about 1 in 200.
 
+## Evidence
+
+`commit_benchmark --seconds 1.5 --devices N`, with 16 clients on a quiet machine of 32 virtual AMD EPYC cores. The ranges are of three
+runs, of which one had steal time. Each device counts as a whole core.
+
+| Work | One device | Four devices | Two devices: four shards, one copy |
+|---|---|---|---|
+| Lookups, M/s | 111 to 156 | 50 to 70 | |
+| Cores for Tundra's load with `put_async` | 5.3 to 6.5 | 15.2 to 16.4 | 11.0 to 14.0 |
+| Tundra's load with `put` | 97% to 100% of it, on 9.4 to 15.9 cores | 22% to 31% of it, on 20 cores | |
+| `put`, M/s | 2.4 to 3.1 | 0.48 to 0.60 | |
+| `put_async` of uniform keys, M/s | 4.9 to 6.9 | 4.2 to 5.2 | 4.1 to 7.0 |
+
+Both targets are missed: 1.5 times one device's cores, and 20M puts/s on four shards. Four polling threads alone add three cores, and a
+put takes two round trips through a chain. Where the devices' time goes at saturation was not profiled.
+
+- The commit that prefetches the words of a request and of a record raised uniform `put_async` on four devices from 2.5 to 3.7M/s to
+  the figure above. Other commits lie between the two measured ones.
+- A replica has 4 KiB pages, because its stripes are not aligned to huge ones. With `huge=always`, which wastes memory, two clients on a
+  loaded machine went from 4.6 to 5.6M lookups/s to 7.0 to 8.1M/s. Loads also take `LinkCache`, not `DirectCache`.
+
 ## Not built
 
 `native`. A replica is a sparse image of the whole address space, which a DAX device cannot hold, so it first needs an allocator and an
