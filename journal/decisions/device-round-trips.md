@@ -33,6 +33,12 @@ first, third and fifth change.
 With one core for each device, page reads on 4 devices rose from 1.97 to 2.87 GB/s, beside 0.66 and 0.82 on one device. In the run before
 these changes, a node was fenced while 48 nodes loaded racks of such devices; the cause was not found.
 
+Those runs also gave 8 devices only 1.0 to 1.4 times the gets of 3, and 1.0 to 3.0 times the puts, with ranges that overlap or span a factor
+of three. The target is 2.2. They had twice as many clients as the benchmark has now. First starts on 4 devices at 11.1 a second had a
+p99 of 4.7 to 10 s, and took 4.4 to 6.2 processor seconds each.
+
+The term check's lane and the fourth, sixth and seventh change came after these runs, and have not been timed on a quiet machine.
+
 ## What limits it
 
 A batch of 16 gets takes 8 exchanges on 4 devices, where Redis needs one for each primary. A small batch reaches every device, so more
