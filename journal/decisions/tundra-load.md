@@ -90,3 +90,9 @@ Neither change was kept. Without any index load the ratio is still 1.8 to 3.8, s
 
 With `put_batch`, runs of 6 s reached 13.0M, 13.3M and 14.8M of 20M lookups/s on `file`, and 14.0M, 14.2M and 6.4M on `native` (the last with 76 s of steal time), on 27 to 30 cores. None
 fenced a healthy node. In a profile of 375 nodes on 12 busy cores, the lease and sealing threads took 37% of the nodes' time, mostly in thread switches and in waits for the executor.
+
+I suspected that waking those threads occupies the executor, and limited its wake-ups to a tenth of its time. With 1,000 nodes on 12 cores of a machine at load average 200 to 350, and 12M lookups/s
+offered, that gave 12.0, 8.1, 12.0 and 4.7M/s against 11.3, 12.0, 0.1 and 8.5M/s. With 700 nodes and 5M/s it changed nothing, so it was not kept. The run of 0.1M/s had calls of 4 s and fenced four healthy
+nodes. Its cause is unknown, so F5 stays open.
+
+A pool reserves ports for 16 times its nodes, and each poll loaded all their doorbells. It now loads only those of attached ports. That change was not timed by itself.
