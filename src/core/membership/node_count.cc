@@ -8,6 +8,7 @@ namespace {
 // An incarnation that attaches after these loads raises the word itself.
 std::uint64_t count_used_node_ids(Port& port, const Layout& layout) {
   std::vector<WordOperation> loads;
+  loads.reserve(layout.parameters.node_capacity);
   for (std::uint32_t id = 0; id < layout.parameters.node_capacity; ++id)
     loads.push_back({.offset = Geometry::get_port_offset(NodeId{id})});
   port.execute(loads);

@@ -88,10 +88,11 @@ Status request_segments(Member& member, std::uint32_t segment_count,
       const GrowthRequest next{segment_count, static_cast<std::uint8_t>(request.serial + 1U)};
       own_word = encode_size_word(SizeWord::request, std::bit_cast<std::uint32_t>(next));
       std::ignore = member.port.compare_exchange(request_load.offset, word, *own_word);
-    } else if (const auto count = decode_size_word(SizeWord::progress, progress_load.result, word);
+    } else if (const std::uint32_t count =
+                   decode_size_word(SizeWord::progress, progress_load.result, word).value_or(0);
                count > first_count && report_progress) {
       const std::uint64_t shift = layout.geometry.segment_shift;
-      report_progress((std::min(*count, segment_count) - first_count) << shift,
+      report_progress((std::min(count, segment_count) - first_count) << shift,
                       (segment_count - first_count) << shift);
     }
   }
