@@ -174,10 +174,14 @@ def test_refused_request_changes_nothing(make_rack):
             (EXIT_USAGE, "32 MiB and cannot shrink", {"pool_size": "16MiB", "nodes": 3}),
             (EXIT_USAGE, "has 2 and cannot shrink", {"pool_size": "64MiB", "nodes": 1}),
             (EXIT_FULL, "at most 512 MiB", {"pool_size": "1GiB", "nodes": 3}),
+            (EXIT_FULL, "growing index_capacity", {"pool_size": "64MiB", "index_capacity": 10**7}),
+            (EXIT_USAGE, "cannot shrink", {"pool_size": "64MiB", "index_capacity": 8}),
             (EXIT_FULL, "at most 32", {"pool_size": "64MiB", "nodes": 33})]:
         rack.expect_error(exit_code, message, "resize", **options)
     rack.run_command("resize", pool_size="32MiB", nodes=2)
     assert get_sizes(rack) == (32 * MIB, 2)
+    # This index fits only the grown pool.
+    rack.run_command("resize", pool_size="128MiB", index_capacity=3 * 10**6)
 
 
 @needs_root

@@ -42,12 +42,7 @@ class Grower {
                  const std::function<void(std::uint64_t, std::uint64_t)>& report) {
     RACKPOOL_TRY(wait_until([this] { return try_become_grower(); }));
     RACKPOOL_TRY(wait_for_pending_level());
-    if (capacity < levels_.get_capacity() || capacity > kMaxIndexCapacity) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          concatenate("index_capacity is ", capacity, ", but must be from ", levels_.get_capacity(),
-                      " to ", kMaxIndexCapacity, ": the index cannot shrink"));
-    }
+    RACKPOOL_TRY(check_range(capacity));
     const std::size_t level_count = levels_.get_level_count();
     if (count_buckets(capacity) <= levels_.get_total_bucket_count()) {
       directory_.raise_state(port_, {level_count, false, capacity});
@@ -78,7 +73,25 @@ class Grower {
     return wait_for_all_nodes();
   }
 
+  Status check_growth(std::uint64_t capacity, std::uint64_t added_segment_count) {
+    RACKPOOL_TRY(directory_.refresh(port_));
+    RACKPOOL_TRY(check_range(capacity));
+    if (count_buckets(capacity) <= levels_.get_total_bucket_count()) return {};
+    RACKPOOL_TRY(choose_bucket_count(capacity, added_segment_count));
+    return {};
+  }
+
  private:
+  [[nodiscard]] Status check_range(std::uint64_t capacity) const {
+    if (capacity < levels_.get_capacity() || capacity > kMaxIndexCapacity) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          concatenate("index_capacity is ", capacity, ", but must be from ", levels_.get_capacity(),
+                      " to ", kMaxIndexCapacity, ": the index cannot shrink"));
+    }
+    return {};
+  }
+
   template <typename Condition>
   Status wait_until(Condition condition) {
     while (!condition()) {
@@ -130,7 +143,8 @@ class Grower {
   }
 
   // The level leaves values at least one segment.
-  Result<std::uint64_t> choose_bucket_count(std::uint64_t capacity) {
+  Result<std::uint64_t> choose_bucket_count(std::uint64_t capacity,
+                                            std::uint64_t added_segment_count = 0) {
     const std::uint64_t current_count = levels_.get_total_bucket_count();
     if (levels_.get_level_count() == kMaxLevelCount) {
       return make_error(ErrorCode::full,
@@ -140,7 +154,9 @@ class Grower {
     }
     const std::uint64_t available_count =
         std::max<std::uint64_t>(
-            member_.estimate_space().estimate_bytes_for_values() / segment_bytes_, 1) -
+            member_.estimate_space().estimate_bytes_for_values() / segment_bytes_ +
+                added_segment_count,
+            1) -
         1;
     RACKPOOL_TRY(member_.check_attached());
     const std::uint64_t needed_count =
@@ -246,6 +262,11 @@ void LevelAgent::handle_renewal(std::span<const WordOperation> operations) {
   if (wait_.remaining_count != 0) return;
   RACKPOOL_EVENT(level_activated, state.level_count - 1);
   directory.raise_state(port_, {state.level_count, false, state.capacity});
+}
+
+Status check_index_growth(Member& member, std::uint64_t capacity,
+                          std::uint64_t added_segment_count) {
+  return Grower(member).check_growth(capacity, added_segment_count);
 }
 
 Status grow_index(Member& member, std::uint64_t capacity,

@@ -12,6 +12,9 @@ namespace rackpool {
 // grow that far. They change nothing. A size is rounded down to whole segments.
 [[nodiscard]] Status check_pool_bytes(Session& session, std::uint64_t pool_bytes);
 [[nodiscard]] Status check_node_count(Session& session, std::uint64_t node_count);
+// The same for Session::grow_index, once the pool has grown to at least `pool_bytes`.
+[[nodiscard]] Status check_index_capacity(Session& session, std::uint64_t capacity,
+                                          std::uint64_t pool_bytes);
 
 // Returns the size of the segments that hold the further levels of the index.
 [[nodiscard]] std::uint64_t get_index_segment_bytes(Session& session);

@@ -66,12 +66,8 @@ class ResizeCommand : public Command {
     RACKPOOL_ASSIGN(session, node.open_session());
     if (!size_option_->empty()) RACKPOOL_TRY(check_pool_bytes(session, pool_bytes_));
     if (!nodes_option_->empty()) RACKPOOL_TRY(check_node_count(session, node_count_));
-    RACKPOOL_ASSIGN(pool, detail::Access::get_pool_options(node));
-    // It refuses these capacities at once.
-    if (!index_option_->empty() &&
-        (index_capacity_ < pool.index_capacity || index_capacity_ > kMaxIndexCapacity)) {
-      return session.grow_index(index_capacity_);
-    }
+    if (!index_option_->empty())
+      RACKPOOL_TRY(check_index_capacity(session, index_capacity_, pool_bytes_));
     if (!size_option_->empty())
       RACKPOOL_TRY(grow_pool_bytes(session, pool_bytes_, make_progress_printer("Allocating")));
     if (!index_option_->empty())
