@@ -19,6 +19,12 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A thousand nodes on one executor](decisions/thousand-nodes-on-one-executor.md)
 - [A thousand nodes over TCP](decisions/thousand-nodes-over-tcp.md)
 - [Without protection keys, one stray store could damage the whole pool](decisions/writer-process.md)
+- [Round trips and wake-ups on several devices](decisions/device-round-trips.md)
+- [Direct loads from several devices](decisions/direct-loads.md)
+- [Moving replicas](decisions/moving-replicas.md)
+- [Converting a pool of one device to several](decisions/pool-conversion.md)
+- [Large payloads bypass the cache](decisions/streamed-payloads.md)
+- [Where the cores and the p99 of Tundra's load go](decisions/tundra-load.md)
 
 ### Bugs
 
@@ -45,6 +51,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A slow node's write never returned](bugs/slow-writer-starved.md)
 - [A TCP node was fenced at its descriptor limit](bugs/tcp-descriptor-limit.md)
 - [Periodic signals kept a put waiting for a dead writer process](bugs/writer-wait-under-periodic-signals.md)
+- [The pool reported redundancy while an exclusion was under way](bugs/redundancy-during-an-exclusion.md)
 
 ## Leases and fences
 
@@ -79,6 +86,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A separate file counts a database's durable commits](decisions/durable-commit-count.md)
 - [Writes to a hot key](decisions/hot-keys.md)
 - [Lookup and publish speed](decisions/lookup-and-publish-speed.md)
+- [Growing the index](decisions/index-growth.md)
 
 ### Bugs
 
@@ -93,6 +101,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Lookups that share an output read as corrupt](bugs/shared-output-buffers.md)
 - [Writes after `find` starved a slow node](bugs/write-after-find-starved-a-slow-node.md)
 - [A write of a colliding key makes a damaged key absent](bugs/write-of-a-colliding-key.md)
+- [A conditional insert succeeded although its key had a value](bugs/insert-beside-a-destroyed-rival.md)
 
 ## Space, cleaning and quotas
 
@@ -181,6 +190,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Keeping a pool in memory across a reboot and a logout](decisions/pool-snapshots.md)
 - [Lost index memory read as absent keys in an overcommitted file](decisions/sparse-index.md)
 - [The format of a start index, and how it is recorded](decisions/start-index-format.md)
+- [Growing the pool and the node count](decisions/pool-growth.md)
 
 ### Bugs
 
@@ -316,6 +326,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A new package replaced the helper of a running node](bugs/upgrade-replaced-the-mount-helper.md)
 - [A stale or wrong address redirected a rack](bugs/wrong-address-redirected-rack.md)
 - [A mirror's wrong bytes failed pulls and reads although the registry was right](bugs/wrong-mirror-bytes-had-no-fallback.md)
+- [A refused token before an outage kept the grace](bugs/refused-token-before-an-outage.md)
 
 ## Images
 
@@ -334,6 +345,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Refetching under failures](decisions/refetching.md)
 - [Waiting for another node's load](decisions/slow-loaders.md)
 - [Limits on waiting reads and on layer loads](decisions/waiting-reads-and-load-limits.md)
+- [A model's raw layer is a virtual tar archive](decisions/model-artifacts.md)
 
 ### Bugs
 
@@ -467,6 +479,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [containerd's settings for registries](decisions/containerd-registry-settings.md)
 - [The containerd snapshotter](decisions/containerd-snapshotter.md)
 - [Operating under Kubernetes](decisions/kubernetes.md)
+- [The chart installs a service of the host](decisions/helm-chart.md)
 
 ### Bugs
 
