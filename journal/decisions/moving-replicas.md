@@ -13,15 +13,15 @@ still lose its memory, so a shard must keep two complete copies at every step.
 | Seal the head, and swap members | A sealed shard waits for etcd |
 | The head feeds the tail and the joiner in every move | After the head has left, the other two may differ in their last records |
 | A third member within the same term | A read at the tail can return a change that the joiner lacks, and a later failover loses it |
-| **The member that stays feeds the joiner, in a new term** | Chosen. The last step only drops the other member, and the stream continues |
+| **The member that stays feeds the joiner, in a new term** | Chosen. The last step only drops the other member, and the stream continues. With [single-copy pages](single-copy-pages.md), the tail always feeds it |
 
-A stream therefore outlives a term, and a record carries its position at the head. Reads go through the head during a move, as during a
+A stream therefore outlives a term, and a record carries its position at the head. Reads wait for the joiner during a move, as during a
 repair. The simulator moves replicas under all device faults, and detects the three mutants of these rules within 100 seeds.
 
 ## Who decides
 
 A device proposes a move only to itself, one at a time, when the pool is redundant and the device has been live for 2 s. It takes from
-a draining device first, and else from one that has two replicas more. The sum of the squared counts falls with each move, so they end.
+a draining device first, and else evens out heads and then tails. The sums of their squared counts fall with each move, so they end.
 
 A command sends one change of the device list with the version of the map that it has checked. So its checks and the change are
 atomic, and a late request has no effect. The command holds no state, except that a local `device add` extends the rack's published

@@ -62,8 +62,3 @@ uniformly instead of logarithmically made it frequent.
 | Repair | 3.8 to 5.2 GB/s |
 | The buckets of 30 keys, in 8 shards | 8.2 to 8.4 µs |
 | 30 slot changes, in 8 shards | 13.4 to 14.3 µs |
-
-## Not built
-
-Pages have two copies, like values. One copy needs a static division of the pool into value and page shards, since a segment's kind
-changes with each use. A chain has at most two members, so moving a replica leaves one copy meanwhile.

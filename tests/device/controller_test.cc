@@ -27,6 +27,11 @@ Duration wait_for_availability(VirtualRack& rack) {
   return rack.run_until([&] { return rack.is_available(); });
 }
 
+// The live devices even out their shares after a repair, and each step keeps two copies.
+void run_moves(VirtualRack& rack) {
+  EXPECT_EQ(rack.run_until([&] { return !rack.get_stored_map().is_redundant(); }, 4s), kNever);
+}
+
 std::size_t count_lost_shards(const VirtualRack& rack) {
   return std::ranges::count_if(rack.get_stored_map().chains, &ReplicaChain::is_lost);
 }
@@ -76,6 +81,7 @@ TEST_F(ControllerTest, CutDeviceExcludesNobody) {
   rack.store.cut_devices.clear();
   EXPECT_LE(wait_for_availability(rack), 600ms);
   ASSERT_NE(wait_for_redundancy(rack), kNever);
+  run_moves(rack);
   const std::uint64_t version = rack.get_stored_map().version;
   rack.run_for(5s);
   rack.heal_links();
@@ -88,8 +94,7 @@ TEST_F(ControllerTest, OneFailedLinkExcludesOneOfItsEnds) {
   rack.cut_links.emplace(1, 2);
   EXPECT_LE(wait_for_availability(rack), 1s);
   ASSERT_NE(wait_for_redundancy(rack), kNever);
-  // The other devices even out their shares, and each step keeps two copies.
-  EXPECT_EQ(rack.run_until([&] { return !rack.get_stored_map().is_redundant(); }, 2s), kNever);
+  run_moves(rack);
   const ShardMap map = rack.get_stored_map();
   EXPECT_EQ(std::ranges::count(count_members(map), 0), 1);
   rack.run_for(10s);
@@ -100,6 +105,7 @@ TEST_F(ControllerTest, DeviceThatNoNodeReachesIsExcludedUntilOneDoes) {
   rack.isolated_devices = {0};
   EXPECT_LE(wait_for_availability(rack), 1s);
   ASSERT_NE(wait_for_confirmation(rack), kNever);
+  run_moves(rack);
   const ShardMap map = rack.get_stored_map();
   EXPECT_EQ(count_members(map)[0], 0);
   rack.run_for(10s);
@@ -150,7 +156,7 @@ TEST_F(ControllerTest, NoExclusionFollowsAConfirmation) {
       rack.run_for(duration);
       rack.heal_links();
       ASSERT_NE(wait_for_confirmation(rack), kNever);
-      ASSERT_EQ(rack.run_until([&] { return !rack.is_redundant(); }, 1s), kNever);
+      ASSERT_EQ(rack.run_until([&] { return !rack.get_stored_map().is_redundant(); }, 1s), kNever);
     }
   }
 }

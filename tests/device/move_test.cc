@@ -24,14 +24,24 @@ void commit_change(VirtualRack& rack, std::uint32_t id, DeviceState state) {
   ASSERT_NE(rack.run_until([&] { return rack.request_change(id, state); }), kNever);
 }
 
-// Returns the final number of replicas on each device.
+// Returns the final number of replicas on each device, apart from the root's.
 std::vector<std::size_t> run_moves_with_redundancy(VirtualRack& rack) {
   EXPECT_EQ(rack.run_until([&] { return !rack.get_stored_map().is_redundant(); }, 10s), kNever);
   const ShardMap map = rack.get_stored_map();
   rack.run_for(5s);
   EXPECT_EQ(rack.get_stored_map().version, map.version);
   EXPECT_TRUE(rack.is_available());
-  return count_members(map);
+  std::vector<std::size_t> tail_counts(map.device_count);
+  std::vector<std::size_t> counts = count_members(map);
+  for (const ChainMember& member : {map.chains[0].head, map.chains[0].tail})
+    --counts[to_integer(member.device)];
+  for (const ReplicaChain& chain : std::span(map.chains).subspan(1))
+    ++tail_counts[to_integer(chain.tail.device)];
+  // A tail holds the only copy of its shard's pages.
+  const std::size_t used_count = map.device_count - std::ranges::count(counts, 0);
+  EXPECT_LE(std::ranges::max(tail_counts), (map.get_shard_count() - 2) / used_count + 1)
+      << rack.describe_state();
+  return counts;
 }
 
 class MoveTest : public testing::Test {
@@ -52,7 +62,7 @@ TEST_F(MoveTest, DeviceThatReturnsLateGetsItsShareBack) {
   rack.replace_memory(1);
   rack.run_for(10s);
   rack.restart_device(1);
-  EXPECT_THAT(run_moves_with_redundancy(rack), Each(AnyOf(4, 5)));
+  EXPECT_THAT(run_moves_with_redundancy(rack), Each(4));
 }
 
 TEST_F(MoveTest, NewDeviceGetsItsShareOnlyOnceItIsAdded) {
@@ -60,15 +70,15 @@ TEST_F(MoveTest, NewDeviceGetsItsShareOnlyOnceItIsAdded) {
   EXPECT_EQ(run_moves_with_redundancy(rack).size(), 4);
   commit_change(rack, 4, DeviceState::serving);
   EXPECT_THAT(run_moves_with_redundancy(rack),
-              testing::AllOf(testing::SizeIs(5), Each(AnyOf(3, 4))));
+              testing::AllOf(testing::SizeIs(5), Each(AnyOf(2, 3, 4))));
 }
 
 TEST_F(MoveTest, DrainedDeviceStaysEmptyUntilItRestarts) {
   drain_device(0);
-  EXPECT_THAT(count_members(rack.get_stored_map()), testing::ElementsAre(0, 6, 6, 6));
+  EXPECT_EQ(count_members(rack.get_stored_map())[0], 0);
   rack.replace_memory(0);
   rack.restart_device(0);
-  EXPECT_THAT(run_moves_with_redundancy(rack), Each(AnyOf(4, 5)));
+  EXPECT_THAT(run_moves_with_redundancy(rack), Each(4));
 }
 
 TEST_F(MoveTest, RestartOfAllDevicesDoesNotWaitForADrainedOne) {

@@ -45,7 +45,7 @@ struct LoadedLayer {
     const FileDescriptor file(::memfd_create("table", MFD_CLOEXEC));
     std::mutex mutex;
     WorkerPool workers(2);
-    const auto store_page = [&](const Digest& digest, Bytes page) {
+    const auto store_page = [&](const Digest& digest, Bytes page, SpanIndex) {
       const std::lock_guard lock(mutex);
       pages[digest].assign(page.begin(), page.end());
       return Status{};

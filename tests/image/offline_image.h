@@ -23,7 +23,7 @@ struct OfflineImage {
   // Loads `blob` as the top layer. The blob must have `expected_digest`, by default its own.
   Status add_layer(std::string_view blob, std::optional<Digest> expected_digest = {}) {
     const FileDescriptor file(::memfd_create("table", MFD_CLOEXEC));
-    const auto store_page = [&](const Digest& digest, Bytes page) {
+    const auto store_page = [&](const Digest& digest, Bytes page, SpanIndex) {
       const std::lock_guard lock(mutex);
       pages.try_emplace(digest, to_text(page));
       return Status{};

@@ -103,8 +103,9 @@ constexpr std::array kDeviceCases{
     "deadlines.justified_fence", "devices.copy_abandoned",      "devices.copy_completed",
     "devices.head_removed",      "devices.lost_message",        "devices.second_fault",
     "devices.shard_restored",    "devices.tail_removed",        "replication.compared_replica",
-    "shard_change_repeated",     "shard_records_retransmitted", "devices.head_moved",
-    "devices.tail_moved",        "devices.move_abandoned"};
+    "shard_change_repeated",     "shard_records_retransmitted", "shard_lines_omitted",
+    "lost_page_found",           "devices.head_moved",          "devices.tail_moved",
+    "devices.move_abandoned"};
 
 std::vector<std::string_view> remove_reached_cases(std::vector<std::string_view> names,
                                                    const CaseCounts& counts) {

@@ -169,7 +169,7 @@ def test_false_suspicions_cost_only_time(make_rack):
 
 @needs_root
 def test_container_keeps_reading_without_the_registry(make_rack, registry):
-    rack = start_devices(make_rack, 4)
+    rack = start_devices(make_rack, 4, page_copies=2)
     files = [generate_bytes(16 << 20, seed) for seed in range(3)]
     entries = [Entry(str(index), data) for index, data in enumerate(files)]
     image = push_shell_image(registry, build_layer(entries, "none"))

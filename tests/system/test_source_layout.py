@@ -95,7 +95,8 @@ def test_the_protocol_knows_only_the_fabric_interface():
                 for layer in layers[layers.index("core/fabric") + 1:layers.index("core/c_api")]
                 if layer != "core/pool"]
     interface = {f"core/fabric/{name}.h"
-                 for name in ("port", "link", "geometry", "operations", "size_words")}
+                 for name in ("port", "link", "geometry", "operations", "size_words",
+                              "page_placement")}
     back_end_name = re.compile(r"is_remote|is_native|Pacer|queueing|loss_flag|get_link|"
                                r"direct_(access|loads)|\bDevice\b|\b(tcp|native)::")
     # These create or describe a pool.

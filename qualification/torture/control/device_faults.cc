@@ -8,7 +8,7 @@
 #include "core/base/errors.h"
 #include "qualification/load/steal_monitor.h"
 #include "rackpool/pool.h"
-#include "services/device/device_status.h"
+#include "services/device/device_changes.h"
 #include "services/device/replica_files.h"
 #include "tools/rack/device_launcher.h"
 
@@ -40,9 +40,10 @@ void DeviceFaults::start() {
     do {
       if (kinds.empty()) {
         kinds = {"kill", "pause", "erase", "old-memory", "both", "in", "out"};
+        if (device_count_ > device::kMinReplicatedDeviceCount) kinds.emplace_back("drain");
         std::ranges::shuffle(kinds, random_);
       }
-      status_ = run_fault(kinds.back());
+      status_ = kinds.back() == "drain" ? replace_device() : run_fault(kinds.back());
       kinds.pop_back();
     } while (status_ && !stop_token.stop_requested());
   });
@@ -89,6 +90,23 @@ Status DeviceFaults::end_fault(std::string_view kind, std::uint32_t device_id) c
   if (kind == "pause") ending_kind = "resume";
   if (kind == "kill" || kind == "erase" || kind == "old-memory") ending_kind = "restart";
   return rack::inject_device_fault(rack_, ending_kind, {&device_id, 1});
+}
+
+// The next faults then hit the moves that return the device's share.
+Status DeviceFaults::replace_device() {
+  const auto device_id = static_cast<std::uint32_t>(random_.draw_below(device_count_));
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_TRY(wait_for_pool(/*needs_all_copies=*/true));
+  const Status status =
+      device::drain_device({rack_.directory}, DeviceId{device_id}, [](const std::string&) {});
+  // Another device has not yet returned from its fault.
+  if (has_error(status, ErrorCode::full)) return {};
+  RACKPOOL_TRY(status);
+  RACKPOOL_TRY(inject_fault("erase", device_id));
+  RACKPOOL_TRY(end_fault("erase", device_id));
+  RACKPOOL_TRY(wait_for_pool(/*needs_all_copies=*/true));
+  std::this_thread::sleep_for(random_.draw_between(2s, 2500ms));
+  return {};
 }
 
 Status DeviceFaults::run_fault(std::string_view kind) {

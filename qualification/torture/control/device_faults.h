@@ -25,6 +25,7 @@ class DeviceFaults {
 
  private:
   [[nodiscard]] Status run_fault(std::string_view kind);
+  [[nodiscard]] Status replace_device();
   // The caller of these three holds `mutex_`.
   [[nodiscard]] Status inject_fault(std::string_view kind, std::uint32_t device_id) const;
   [[nodiscard]] Status end_fault(std::string_view kind, std::uint32_t device_id) const;

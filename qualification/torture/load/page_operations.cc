@@ -4,7 +4,7 @@
 #include <mutex>
 #include <thread>
 
-#include "rackpool/page_cache.h"
+#include "core/page_cache/page_batch.h"
 
 namespace rackpool::torture {
 namespace {
@@ -130,7 +130,8 @@ void use_single_page(RecordingSession& session, std::uint64_t index) {
   call = session.begin_call(RecordKind::single_page, index);
   if (!size) {
     content.fill_range(0, page);
-    session.record_call(call, page_cache::insert_page(session.get_session(), key, page));
+    session.record_call(call, page_cache::insert_page(session.get_session(), key, page,
+                                                      PlacementHint(page.size())));
   } else if (session.get_random().draw_one_in(2)) {
     session.record_call(call, page_cache::protect_pages(session.get_session(), {&key, 1}, 1s));
   } else {

@@ -16,6 +16,8 @@
 
 namespace rackpool {
 
+struct ShardMap;
+
 class Port;
 class Runtime;
 
@@ -48,6 +50,8 @@ class Link {
   // has shards, the last of `reads` is read after all others.
   virtual void read_lines(std::span<const LineRead> reads) = 0;
   [[nodiscard]] virtual bool has_shards() const { return false; }
+  // The latest that the link has seen, if the pool has shards.
+  [[nodiscard]] virtual std::shared_ptr<const ShardMap> get_shard_map() const { return nullptr; }
   // See Port.
   [[nodiscard]] virtual const Error* get_shard_loss() const { return nullptr; }
   // As `read_lines`, but may report parts to `observer` while the rest is in flight. If the link is

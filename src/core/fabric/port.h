@@ -85,6 +85,9 @@ class Port {
   // On several devices, returns when every shard that is not lost has answered this port.
   void wait_for_shards() { link_->wait_for_shards(); }
   [[nodiscard]] bool has_shards() const { return link_->has_shards(); }
+  [[nodiscard]] std::shared_ptr<const ShardMap> get_shard_map() const {
+    return link_->get_shard_map();
+  }
   // Null unless every copy of a shard is lost. The port is then detached, or reads that shard as
   // zeros and may change neither the index nor any segment.
   [[nodiscard]] const Error* get_shard_loss() const { return link_->get_shard_loss(); }

@@ -44,9 +44,10 @@ Appender::~Appender() {
   move_report_to(heap_.orphaned_report_);
 }
 
-std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t bytes,
+std::optional<PoolOffset> Appender::reserve_bytes(Placement placement, std::uint64_t bytes,
                                                   std::uint64_t aligned_position) {
   progress_.increment_count();
+  const ObjectKind kind = placement.kind;
   PoolRange block;
   const bool is_value = kind == ObjectKind::value;
   const std::uint64_t chunk_bytes = std::min(recent_bytes_ / kChunkDivisor, kMaxChunkBytes);
@@ -61,7 +62,7 @@ std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t
     block = {chunk_.offset, bytes};
     chunk_ = {chunk_.offset + bytes, chunk_.size - bytes};
   } else {
-    block = heap_.reserve_range(kind, bytes, bytes, aligned_position);
+    block = heap_.reserve_range(placement, bytes, bytes, aligned_position);
     if (block.size == 0) return std::nullopt;
     if (aligned_position != 0) {
       bytes -= kSealBytes;

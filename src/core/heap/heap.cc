@@ -12,25 +12,25 @@ constexpr int kMaxIdleCount = 2;
 
 }  // namespace
 
-Heap::OpenSegment* Heap::find_current_segment(ObjectKind kind, std::uint64_t bytes) {
+Heap::OpenSegment* Heap::find_current_segment(Placement placement, std::uint64_t bytes) {
   for (OpenSegment& segment : segments_) {
-    if (segment.is_current && segment.get_kind() == kind &&
+    if (segment.is_current && Placement(segment.get_kind(), segment.shard) == placement &&
         segment.cursor + bytes <= layout_.geometry.get_segment_bytes())
       return &segment;
   }
   return nullptr;
 }
 
-bool Heap::has_capacity(ObjectKind kind, std::uint64_t bytes) {
+bool Heap::has_capacity(Placement placement, std::uint64_t bytes) {
   const std::lock_guard lock(segments_mutex_);
-  return find_current_segment(kind, bytes) != nullptr;
+  return find_current_segment(placement, bytes) != nullptr;
 }
 
-PoolRange Heap::reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes,
+PoolRange Heap::reserve_range(Placement placement, std::uint64_t min_bytes, std::uint64_t max_bytes,
                               std::uint64_t aligned_position) {
   const std::lock_guard lock(segments_mutex_);
   segments_progress_.increment_count();
-  OpenSegment* const segment = find_current_segment(kind, min_bytes);
+  OpenSegment* const segment = find_current_segment(placement, min_bytes);
   if (segment == nullptr) return {};
   if (aligned_position != 0) {
     const std::uint64_t padding_bytes = -(segment->cursor + aligned_position) % kSealBytes;
@@ -64,10 +64,11 @@ std::optional<std::uint64_t> Heap::find_uncommitted(SegmentId segment) const {
   return first;
 }
 
-void Heap::add_segment(const Segment& segment) {
+void Heap::add_segment(const Segment& segment, ShardId shard) {
   const std::lock_guard lock(segments_mutex_);
-  for (OpenSegment& other : segments_) other.is_current &= other.get_kind() != segment.get_kind();
-  segments_.push_back({segment, segment.permission.sealed_bytes});
+  for (OpenSegment& other : segments_)
+    other.is_current &= other.get_kind() != segment.get_kind() || other.shard != shard;
+  segments_.push_back({segment, segment.permission.sealed_bytes, shard});
   record_activity();
 }
 

@@ -1,4 +1,4 @@
-// The open segments of one incarnation: one for values and one for pages, and full ones until their
+// The open segments of one incarnation: one for each Placement in use, and full ones until their
 // last commit has ended. Sessions append to them, and one thread seals them.
 //
 // Invariants:
@@ -29,6 +29,18 @@ namespace rackpool {
 }
 
 class Heap;
+
+// The blocks that share an open segment. Pages with a `shard` have a single copy, if possible
+// there.
+struct Placement {
+  Placement(ObjectKind kind, ShardId shard = kRootShard) : kind(kind), shard(shard) {}
+
+  ObjectKind kind;
+  ShardId shard;
+
+  [[nodiscard]] bool is_single_copy() const { return shard != kRootShard; }
+  friend auto operator<=>(const Placement&, const Placement&) = default;
+};
 
 // What appenders have left for the sealing thread.
 struct AppendReport {
@@ -64,11 +76,11 @@ class Appender {
   // if the heap needs another segment. Unless `aligned_position` is zero, that byte of the block
   // lands on a multiple of kSealBytes, and `bytes` includes kSealBytes for the padding.
   template <typename Write>
-  [[nodiscard]] std::optional<PoolOffset> try_append(ObjectKind kind, std::uint64_t bytes,
+  [[nodiscard]] std::optional<PoolOffset> try_append(Placement placement, std::uint64_t bytes,
                                                      std::uint64_t aligned_position,
                                                      const Write& write) {
     const std::lock_guard lock(mutex_);
-    const std::optional<PoolOffset> offset = reserve_bytes(kind, bytes, aligned_position);
+    const std::optional<PoolOffset> offset = reserve_bytes(placement, bytes, aligned_position);
     if (offset) write(*offset);
     return offset;
   }
@@ -98,7 +110,7 @@ class Appender {
  private:
   friend class Heap;
 
-  std::optional<PoolOffset> reserve_bytes(ObjectKind kind, std::uint64_t bytes,
+  std::optional<PoolOffset> reserve_bytes(Placement placement, std::uint64_t bytes,
                                           std::uint64_t aligned_position);
   void release_chunk();
   void commit_deferred_lines(std::span<WordOperation> operations);
@@ -143,9 +155,9 @@ class Heap {
         on_activity_(std::move(on_activity)),
         sections_(sections, sections.claim_slot()) {}
 
-  [[nodiscard]] bool has_capacity(ObjectKind kind, std::uint64_t bytes);
-  // Appends objects of its kind to `segment` from now on.
-  void add_segment(const Segment& segment);
+  [[nodiscard]] bool has_capacity(Placement placement, std::uint64_t bytes);
+  // Appends objects of its kind and of `shard` to `segment` from now on.
+  void add_segment(const Segment& segment, ShardId shard = kRootShard);
 
   [[nodiscard]] bool needs_sealing() const { return needs_sealing_.load(); }
   // Seals all that is written, reports the garbage, and closes the segments that are full or idle,
@@ -163,6 +175,8 @@ class Heap {
   struct OpenSegment : Segment {
     // The end of the reserved bytes.
     std::uint64_t cursor;
+    // Of its Placement.
+    ShardId shard;
     // The end of the CommitWindow, or 0 before the first block.
     std::uint64_t window_end = 0;
     // The number of consecutive sealings that found nothing appended.
@@ -177,10 +191,10 @@ class Heap {
     }
   };
 
-  OpenSegment* find_current_segment(ObjectKind kind, std::uint64_t bytes);
+  OpenSegment* find_current_segment(Placement placement, std::uint64_t bytes);
   // Reserves from `min_bytes` to `max_bytes`, or returns an empty range. With an
   // `aligned_position`, as for `try_append`, it omits the padding that is not needed.
-  PoolRange reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes,
+  PoolRange reserve_range(Placement placement, std::uint64_t min_bytes, std::uint64_t max_bytes,
                           std::uint64_t aligned_position = 0);
   void extend_window(OpenSegment& segment);
   // Returns the position of the first block of `segment` that `report_` lists as uncommitted.

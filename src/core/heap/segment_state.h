@@ -12,6 +12,7 @@
 #include <span>
 
 #include "core/base/simulation.h"
+#include "core/fabric/page_placement.h"
 #include "core/heap/block.h"
 #include "core/layout/layout.h"
 
@@ -56,8 +57,8 @@ struct SegmentWords {
   std::uint64_t garbage;
   // Zero, or the claim of the latest cleaner: a truncated epoch above a random number.
   std::uint64_t cleaner;
-  // In a page segment, the high bits of its generation. In a cleaner's bound destination, the id of
-  // the victim plus one. Otherwise zero.
+  // In a page segment, the high bits of its generation, with any SingleCopyMarks::kMark. In a
+  // cleaner's bound destination, the id of the victim plus one. Otherwise zero.
   std::uint64_t auxiliary;
   // A SegmentSummary, which only the owner writes. Zero while the segment is free.
   std::uint64_t summary;
@@ -133,6 +134,9 @@ struct SegmentState : Segment {
   // Identifies one use of a page segment, with 64 random bits.
   [[nodiscard]] std::uint64_t get_page_generation() const {
     return words.auxiliary ^ get_summary().generation;
+  }
+  [[nodiscard]] bool is_single_copy() const {
+    return SingleCopyMarks{.page_label = kPageLabel}.is_marked(permission, words.auxiliary);
   }
   [[nodiscard]] std::uint64_t get_live_bytes() const {
     return permission.sealed_bytes - garbage_bytes;

@@ -156,17 +156,18 @@ void SegmentTable::visit_all(const std::function<void(const SegmentState&)>& vis
 
 std::optional<Segment> SegmentTable::open_segment(std::span<SegmentState> sample,
                                                   std::uint8_t label, std::uint64_t min_bytes,
-                                                  bool may_claim_free) {
+                                                  bool may_claim_free, bool is_single_copy) {
   const std::uint64_t long_tail_bytes = layout_.geometry.get_segment_bytes() / 8;
-  std::optional<Segment> segment = reopen_any(sample, label, std::max(min_bytes, long_tail_bytes));
-  if (!segment && may_claim_free) segment = claim_free(sample, label);
-  return segment ? segment : reopen_any(sample, label, min_bytes);
+  std::optional<Segment> segment =
+      reopen_any(sample, label, std::max(min_bytes, long_tail_bytes), is_single_copy);
+  if (!segment && may_claim_free) segment = claim_free(sample, label, is_single_copy);
+  return segment ? segment : reopen_any(sample, label, min_bytes, is_single_copy);
 }
 
 // Each node first searches its own part of the table, so that it reuses the segments whose memory
 // is already mapped. After a lost race it chooses at random, since other nodes then choose alike.
-std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample,
-                                                std::uint8_t label) {
+std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample, std::uint8_t label,
+                                                bool is_single_copy) {
   constexpr std::uint64_t kMaxSearchCount = 4096;
   std::vector<SegmentState*> candidates;
   for (SegmentState& state : sample) {
@@ -193,12 +194,13 @@ std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample,
   for (; !candidates.empty(); candidates.pop_back()) {
     std::swap(candidates.back(), candidates[runtime_.get_random() % candidates.size()]);
     candidates.back()->permission = {port_.get_incarnation(), true, label};
-    if (auto segment = try_claim(candidates.back()->id, label)) return segment;
+    if (auto segment = try_claim(candidates.back()->id, label, is_single_copy)) return segment;
   }
   return std::nullopt;
 }
 
-std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label) {
+std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label,
+                                               bool is_single_copy) {
   Segment segment{id, {}};
   if (return_to_index(segment)) return std::nullopt;
   if (!change_permission(segment, {port_.get_incarnation(), true, label})) return std::nullopt;
@@ -212,7 +214,12 @@ std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label)
     request_audit({&segment, 1});
     return std::nullopt;
   }
-  const std::uint64_t generation = runtime_.get_random();
+  std::uint64_t generation = runtime_.get_random();
+  if (is_single_copy) {
+    generation = (generation & ~SingleCopyMarks::kMask) | SingleCopyMarks::kMark;
+  } else if ((generation & SingleCopyMarks::kMask) == SingleCopyMarks::kMark) {
+    generation = ~generation;
+  }
   const SegmentSummary summary{label, 0, to_integer(get_node_id(port_.get_incarnation())),
                                generation % (1 << 25)};
   // The zero in `cleaner` ends every claim on what the segment held before.
@@ -230,26 +237,28 @@ std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label)
 }
 
 std::optional<Segment> SegmentTable::reopen_any(std::span<SegmentState> sample, std::uint8_t label,
-                                                std::uint64_t min_tail_bytes) {
+                                                std::uint64_t min_tail_bytes, bool is_single_copy) {
   const std::size_t first = runtime_.get_random() % sample.size();
   for (std::size_t index = first; index < first + sample.size(); ++index) {
     SegmentState& state = sample[index < sample.size() ? index : index - sample.size()];
-    if ((state.permission.label & label) == 0 ||
+    if ((state.permission.label & label) == 0 || state.is_single_copy() != is_single_copy ||
         state.get_tail_bytes(layout_.geometry.get_segment_bytes()) < min_tail_bytes)
       continue;
     state.permission.is_writable = true;
-    if (auto segment = reopen_segment(state.id, label, min_tail_bytes)) return segment;
+    if (auto segment = reopen_segment(state.id, label, min_tail_bytes, is_single_copy))
+      return segment;
   }
   return std::nullopt;
 }
 
 std::optional<Segment> SegmentTable::reopen_segment(SegmentId id, std::uint8_t label,
-                                                    std::uint64_t min_tail_bytes) {
+                                                    std::uint64_t min_tail_bytes,
+                                                    bool is_single_copy) {
   const SegmentState state = load_state(id);
   Segment segment{id, state.permission};
   Permission desired{port_.get_incarnation(), true, label, state.permission.sealed_bytes};
   if (RACKPOOL_MUTANT(reopen_sealed_prefix)) desired.sealed_bytes = 0;
-  if ((state.permission.label & label) == 0 ||
+  if ((state.permission.label & label) == 0 || state.is_single_copy() != is_single_copy ||
       state.get_tail_bytes(layout_.geometry.get_segment_bytes()) < min_tail_bytes ||
       !confirm_summary(state) || !change_permission(segment, desired)) {
     return std::nullopt;

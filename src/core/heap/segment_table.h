@@ -53,10 +53,12 @@ class SegmentTable {
   // It marks the segments that it tries as open in `sample`, which can thus serve again.
   [[nodiscard]] std::optional<Segment> open_segment(std::span<SegmentState> sample,
                                                     std::uint8_t label, std::uint64_t min_bytes,
-                                                    bool may_claim_free);
+                                                    bool may_claim_free,
+                                                    bool is_single_copy = false);
   // The same for one segment, which must be closed.
   [[nodiscard]] std::optional<Segment> reopen_segment(SegmentId id, std::uint8_t label,
-                                                      std::uint64_t min_tail_bytes);
+                                                      std::uint64_t min_tail_bytes,
+                                                      bool is_single_copy = false);
 
   // Returns whether the permission changed, and then updates `segment`.
   bool change_permission(Segment& segment, Permission desired);
@@ -116,9 +118,10 @@ class SegmentTable {
   // Returns the segments of each of `groups`. A group is one line of permission words.
   SegmentSample load_groups(std::span<const std::uint64_t> groups,
                             std::pmr::memory_resource* memory);
-  std::optional<Segment> claim_free(std::span<SegmentState> sample, std::uint8_t label);
+  std::optional<Segment> claim_free(std::span<SegmentState> sample, std::uint8_t label,
+                                    bool is_single_copy);
   std::optional<Segment> reopen_any(std::span<SegmentState> sample, std::uint8_t label,
-                                    std::uint64_t min_tail_bytes);
+                                    std::uint64_t min_tail_bytes, bool is_single_copy);
   // Control words accept only atomics. Returns, for each of `segments`, the addition that changes
   // its word at `field_position` to `get_word(segment, current_word)`.
   std::vector<WordOperation> make_stores(
@@ -127,7 +130,7 @@ class SegmentTable {
   [[nodiscard]] WordOperation make_summary_addition(SegmentId id, SegmentSummary addend) const;
   std::vector<WordOperation> load_fields(std::span<const Segment> segments,
                                          std::size_t field_position);
-  std::optional<Segment> try_claim(SegmentId id, std::uint8_t label);
+  std::optional<Segment> try_claim(SegmentId id, std::uint8_t label, bool is_single_copy = false);
   // If a known level has `segment`, gives it the permission of the index and returns true.
   bool return_to_index(Segment segment);
 

@@ -10,6 +10,9 @@
 
 namespace rackpool {
 
+// Whether the lines at `offset` had a single copy on a device that has failed. That is no damage.
+[[nodiscard, gnu::cold]] bool may_be_lost_page(Port& port, PoolOffset offset);
+
 // Thread-safe.
 class DamageReporter {
  public:

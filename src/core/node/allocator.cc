@@ -73,7 +73,8 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
     const TimePoint attempt_time = runtime_.get_time();
     std::unique_lock lock(claim_mutex_);
     const TimePoint locked_time = runtime_.get_time();
-    if (request.claimed_segment == nullptr && heap_.has_capacity(request.kind, request.bytes))
+    if (request.claimed_segment == nullptr &&
+        heap_.has_capacity(request.get_placement(), request.bytes))
       return {};
     const Shortage shortage = open_segment(request);
     if (shortage == Shortage::none) return {};
@@ -132,8 +133,9 @@ Duration Allocator::back_off(Duration attempt_duration) {
 }
 
 Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
-  if (const auto id = std::exchange(last_segments_[to_integer(request.kind)], std::nullopt)) {
-    if (const auto segment = table_.reopen_segment(*id, get_label(request.kind), request.bytes))
+  if (const auto id = std::exchange(last_segments_[request.get_placement()], std::nullopt)) {
+    if (const auto segment = table_.reopen_segment(*id, get_label(request.kind), request.bytes,
+                                                   request.get_placement().is_single_copy()))
       return add_segment(request, *segment);
   }
   const TimePoint now = runtime_.get_time();
@@ -160,8 +162,8 @@ Allocator::Shortage Allocator::add_segment(const AllocationRequest& request,
     *request.claimed_segment = segment;
     return Shortage::none;
   }
-  last_segments_[to_integer(segment.get_kind())] = segment.id;
-  heap_.add_segment(segment);
+  last_segments_[request.get_placement()] = segment.id;
+  heap_.add_segment(segment, request.shard);
   return Shortage::none;
 }
 
@@ -170,8 +172,21 @@ Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& req
   const std::uint8_t label = get_label(request.kind);
   const bool is_value = request.kind == ObjectKind::value;
   Shortage shortage = check_limits(request, estimate, 1);
-  std::optional<Segment> segment =
-      table_.open_segment(estimate.get_sample(), label, request.bytes, shortage == Shortage::none);
+  const bool is_single_copy = request.get_placement().is_single_copy();
+  const auto open_any = [&](std::span<SegmentState> sample) {
+    if (sample.empty()) return std::optional<Segment>();
+    return table_.open_segment(sample, label, request.bytes, shortage == Shortage::none,
+                               is_single_copy);
+  };
+  std::optional<Segment> segment;
+  if (is_single_copy) {
+    const std::shared_ptr<const ShardMap> map = port_.get_shard_map();
+    segment =
+        open_any(std::ranges::partition(estimate.get_sample(), [&](const SegmentState& state) {
+          return find_shard(*map, layout_.get_segment_offset(state.id)) != request.shard;
+        }));
+  }
+  if (!segment) segment = open_any(estimate.get_sample());
   const bool is_new = segment && segment->permission.sealed_bytes == 0;
   if (is_new && is_value && estimate.can_race_into_reserve()) {
     // Other nodes may have passed the first check at the same time.

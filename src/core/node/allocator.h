@@ -1,6 +1,7 @@
 // Gives the heap its next segment, and decides how long an allocation waits for one.
 #pragma once
 
+#include <map>
 #include <string_view>
 
 #include "core/base/errors.h"
@@ -23,6 +24,10 @@ struct AllocationRequest {
   std::uint64_t aligned_position = 0;
   // If set, it receives the segment in place of the heap.
   Segment* claimed_segment = nullptr;
+  // As in Placement.
+  ShardId shard = kRootShard;
+
+  [[nodiscard]] Placement get_placement() const { return {kind, shard}; }
 };
 
 // Thread-safe.
@@ -56,7 +61,8 @@ class Allocator {
   template <typename Write>
   [[nodiscard]] Status append(Appender& appender, const AllocationRequest& request,
                               const Write& write, Duration& wait_duration) {
-    while (!appender.try_append(request.kind, request.bytes, request.aligned_position, write)) {
+    while (!appender.try_append(request.get_placement(), request.bytes, request.aligned_position,
+                                write)) {
       // It repeats only if other sessions have filled the new segment, or it has become idle.
       RACKPOOL_TRY(ensure_capacity(request, wait_duration));
     }
@@ -127,8 +133,8 @@ class Allocator {
   std::atomic<std::uint64_t> draft_bytes_{0};
   // One thread claims at a time, so that a node's threads do not each take a segment.
   Mutex claim_mutex_;
-  // By kind: the segment that the heap got last, and may have closed for idleness.
-  std::array<std::optional<SegmentId>, 2> last_segments_;
+  // The segment that the heap got last, and may have closed for idleness.
+  std::map<Placement, std::optional<SegmentId>> last_segments_;
   // In a large pool, a few claims change too little to need a new estimate for each.
   const std::uint64_t max_estimate_reuse_count_;
   std::optional<SpaceEstimate> estimate_;

@@ -58,8 +58,10 @@ Status ObjectAppender::append_values(const PublishRun& run, bool may_wait,
   return append_objects(run.publishes, {ObjectKind::value, run.bytes, may_wait}, wait_duration);
 }
 
-Status ObjectAppender::append_page(Publish& page, bool may_wait) {
+Status ObjectAppender::append_page(Publish& page, bool may_wait, PlacementHint hint) {
   AllocationRequest request{ObjectKind::page, page.commit.object.get_block_bytes(), may_wait};
+  if (const auto map = hint ? port_.get_shard_map() : nullptr; hint && map)
+    request.shard = select_page_shard(*map, *hint);
   // A host can map a page only if its bytes start at a multiple of the processor's page size.
   if (layout_.parameters.pin_plane_count != 0 && page.header.is_large() &&
       request.bytes + kSealBytes <= layout_.geometry.get_segment_bytes()) {

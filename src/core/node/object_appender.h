@@ -1,6 +1,7 @@
 // Gives a session's writes their versions and their blocks, and counts discarded blocks as garbage.
 #pragma once
 
+#include "core/base/placement_hint.h"
 #include "core/index/index_writer.h"
 #include "core/index/object_writer.h"
 #include "core/node/allocator.h"
@@ -63,7 +64,7 @@ class ObjectAppender {
   // Both allocate the blocks and write the objects. `wait_duration` sums the waits for space of all
   // appends that share one timeout.
   [[nodiscard]] Status append_values(const PublishRun& run, bool may_wait, Duration& wait_duration);
-  [[nodiscard]] Status append_page(Publish& page, bool may_wait);
+  [[nodiscard]] Status append_page(Publish& page, bool may_wait, PlacementHint hint);
 
   // Each commit of an appended object goes through it, or follows its `send_deferred_lines`.
   [[nodiscard]] Appender& get_appender() { return appender_; }

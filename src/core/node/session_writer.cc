@@ -234,7 +234,8 @@ Result<std::uint64_t> SessionWriter::add_draft(const Key& key, std::size_t value
   return bytes;
 }
 
-Result<Version> SessionWriter::insert_page(const Key& key, Bytes page, bool may_wait) {
+Result<Version> SessionWriter::insert_page(const Key& key, Bytes page, bool may_wait,
+                                           PlacementHint hint) {
   port_.register_thread();
   if (!is_valid_write(layout_, ObjectKind::page, key, page.size()))
     return make_write_error(layout_, ObjectKind::page, key, page.size());
@@ -243,7 +244,7 @@ Result<Version> SessionWriter::insert_page(const Key& key, Bytes page, bool may_
   objects_.prepare_publish(publish, ObjectKind::page, key, hasher, page, kAbsent);
   Commit& commit = publish.commit;
   port_.prefetch_lines(commit.probe.buckets.lines);
-  RACKPOOL_TRY(objects_.append_page(publish, may_wait && !sections_.is_open()));
+  RACKPOOL_TRY(objects_.append_page(publish, may_wait && !sections_.is_open(), hint));
   page_usage_.report_insert({commit.object.get_offset(), commit.object.get_block_bytes()},
                             commit.probe.hash);
   committer_.commit_one(commit);

@@ -36,7 +36,8 @@ class SessionWriter {
   [[nodiscard]] Result<std::uint64_t> add_draft(const Key& key, std::size_t value_size);
 
   // Fails with `conflict` if the page exists.
-  [[nodiscard]] Result<Version> insert_page(const Key& key, Bytes page, bool may_wait);
+  [[nodiscard]] Result<Version> insert_page(const Key& key, Bytes page, bool may_wait,
+                                            PlacementHint hint);
   [[nodiscard]] Status erase_page(const Key& key);
 
   // As in Committer.

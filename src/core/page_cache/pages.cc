@@ -65,7 +65,11 @@ Result<bool> insert_page(Session& session, Key key, Bytes page) {
   return store_page(session, key, page, true);
 }
 
-Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
+Result<bool> insert_page(Session& session, Key key, Bytes page, PlacementHint hint) {
+  return store_page(session, key, page, true, hint);
+}
+
+Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait, PlacementHint hint) {
   RACKPOOL_TRY(Access::get_state(session).check_process());
   detail::SessionState& state = Access::get_state(session);
   const LoadMonitor::Transfer transfer(state.get_member().load_monitor);
@@ -76,7 +80,7 @@ Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
   if (is_present) return false;
   std::optional<SectionGuard> section;
   if (RACKPOOL_MUTANT(insert_page_inside_section)) section.emplace(state.get_sections());
-  Result<Version> version = state.get_writer().insert_page(key, page, may_wait);
+  Result<Version> version = state.get_writer().insert_page(key, page, may_wait, hint);
   if (has_error(version, ErrorCode::conflict)) return false;
   // A second insert of the same bytes is harmless, so the caller need not know the outcome.
   if (has_error(version, ErrorCode::outcome_unknown)) version.error().code = ErrorCode::fenced;

@@ -5,6 +5,7 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/heap/segment_table.h"
+#include "core/index/damage_reporter.h"
 #include "core/index/index_scan.h"
 #include "core/index/key_buckets.h"
 #include "core/index/object_reader.h"
@@ -90,6 +91,11 @@ class Checker {
     find_problems(batch_);
     for (const Finding& finding : batch_) {
       if (finding.problem == nullptr) continue;
+      if (const Slot slot = finding.reference.slot;
+          slot.get_kind() == ObjectKind::page && may_be_lost_page(port_, slot.get_offset())) {
+        --report_.page_count;
+        continue;
+      }
       confirm_problem(finding.reference, [&] {
         Finding repeated{finding.reference};
         if (is_linked(finding.reference)) find_problems({&repeated, 1});

@@ -39,6 +39,8 @@ IndexAudit::IndexAudit(Port& port, const Layout& layout, SegmentTable& table,
   table.visit_all([&](const SegmentState& state) {
     Tally& tally = get_tally(state.id);
     tally.kind = state.get_kind();
+    tally.drops_pages =
+        port.has_shards() && state.is_single_copy() && !RACKPOOL_MUTANT(keep_untiled_single_copies);
     tally.may_gain_links = state.permission.is_writable && has_label(state.permission, kCopyLabel);
     if (RACKPOOL_MUTANT(skip_open_segments_in_audit) && state.permission.is_writable) return;
     // Fillers that the owner has not reported yet would count twice, and could evict its pages.
@@ -131,6 +133,9 @@ void IndexAudit::verify_headers() {
     if (probe && is_slot_of_key(layout_, *probe, offset) && probe->get_kind() == slot.get_kind()) {
       // A stray store may have changed the label.
       tally.kind = probe->get_kind();
+      if (!tally.drops_pages || tally.kind != ObjectKind::page) continue;
+      tally.linked_bytes -= std::min<std::uint32_t>(tally.linked_bytes, slot.get_block_bytes());
+      repairs_.push_back(make_slot_clear(offset, slot.get_word(), layout_.get_empty_word(offset)));
       continue;
     }
     // No cleaner could find this slot. A value keeps reading as corrupt, but references no block.

@@ -43,6 +43,8 @@ class IndexAudit {
     std::uint32_t linked_bytes = 0;
     ObjectKind kind = ObjectKind::value;
     bool is_unscanned = false;
+    // A cleaner could not find a page of an untiled segment whose single copy is lost later.
+    bool drops_pages = false;
     // Whether blocks past `sealed_bytes` may have been unlinked before the audit began.
     bool has_unsealed_blocks = false;
     // Whether a cleaner may link blocks of the sealed prefix after the scan has passed their slots.

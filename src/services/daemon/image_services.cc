@@ -67,7 +67,8 @@ Result<ImageServices*> LazyImageServices::open_services() {
       services->bundle_cleanup_thread,
       std::bind_front(run_bundle_cleanup, layout_, std::ref(services->has_lost_overlays))));
   image::StoreOptions store_options{.directory = layout_.get_images_directory(),
-                                    .retry_timeout = settings_.image_retry_timeout};
+                                    .retry_timeout = settings_.image_retry_timeout,
+                                    .page_copy_count = settings_.page_copy_count};
   RACKPOOL_ASSIGN(signer_keys, parse_signer_keys(settings_));
   store_options.signer_keys = std::move(signer_keys);
   const std::filesystem::path pool_path = resolve_rack_directory(location_.rack_directory) / "pool";

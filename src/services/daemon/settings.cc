@@ -133,6 +133,11 @@ Status check_device_fields(const Settings& settings) {
                       fmt::format("pool.devices: a pool has 1 to {} devices, not {}",
                                   kMaxDeviceCount, settings.device_count == 0 ? 0 : count));
   }
+  if (settings.page_copy_count != 1 && settings.page_copy_count != 2) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("images.page_copies is {}, but must be 1 or 2", settings.page_copy_count));
+  }
   for (const std::string& url : split_list(settings.etcd_endpoints)) {
     if (url.starts_with("https://") || url.starts_with("http://")) continue;
     return make_error(ErrorCode::invalid_argument,
@@ -166,6 +171,8 @@ void add_node_fields(std::vector<SettingField>& fields, Settings& settings) {
                  {"metrics.max_tenants", &settings.max_metric_tenant_count},
                  {"images.retry_timeout", &settings.image_retry_timeout, "--retry-timeout", kScopes,
                   "How long an image read waits for a registry before EIO (default: 120s)"},
+                 {"images.page_copies", &settings.page_copy_count, "--page-copies", kScopes,
+                  "Copies of image pages on several devices: 1 or 2 (default: 1)"},
                  {"images.idle_timeout", &settings.mount_idle_timeout},
                  {"images.fsdax_device", &settings.fsdax_device, "--fsdax-device", kNodeScope,
                   "A block device with the memory of a native pool, which containers then map"},

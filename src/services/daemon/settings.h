@@ -47,6 +47,7 @@ struct Settings {
   // Zero by default, because the metrics endpoint has no authentication and would show their names.
   std::uint32_t max_metric_tenant_count = 0;
 
+  std::uint32_t page_copy_count = 1;
   Duration image_retry_timeout = std::chrono::seconds(120);
   Duration mount_idle_timeout = std::chrono::hours(24);
   // Empty by default: DAX mounts save each node its copy of an image, but need a second view of the

@@ -50,7 +50,8 @@ bool MapPlanner::have_complete_members_ended(const ReplicaChain& chain) const {
 std::optional<ChainMember> MapPlanner::find_restorable_member(const ReplicaChain& chain) const {
   std::optional<ChainMember> best_member;
   std::pair<std::uint64_t, std::uint64_t> best_position;
-  for (const ChainMember& member : {chain.head, chain.tail}) {
+  // At the same position, the tail also has the pages.
+  for (const ChainMember& member : {chain.tail, chain.head}) {
     if (!chain.is_complete_member(member.replica)) continue;
     const ReplicaReport* const saved =
         find_current_report(member.device)->find_saved_replica(member.replica);
@@ -75,18 +76,18 @@ ShardMap MapPlanner::apply_observations() const {
       const ReplicaReport& replica = *view_.get_report(member.device)->find_replica(member.replica);
       return replica.term == chain.term && replica.is_copy_complete;
     };
-    const ChainMember& feeder = chain.replaces_head ? chain.tail : chain.head;
+    const ChainMember& staying = chain.replaces_head ? chain.tail : chain.head;
     if (chain.tail.exists() && !chain.is_tail_complete &&
         (reports_copy(chain.head) || reports_copy(chain.tail))) {
       std::ignore = next.complete_tail(shard, chain.term);
-    } else if (feeder.device == view_.own_device && is_running(feeder) &&
+    } else if (staying.device == view_.own_device && is_running(staying) &&
                reports_copy(chain.joiner)) {
       std::ignore = next.finish_move(shard, chain.term);
     } else if (should_remove(chain.tail, chain.head)) {
       std::ignore = next.remove_member(shard, chain.tail.replica);
     } else if (chain.is_tail_complete && should_remove(chain.head, chain.tail)) {
       std::ignore = next.remove_member(shard, chain.head.replica);
-    } else if (should_remove(chain.joiner, feeder)) {
+    } else if (should_remove(chain.joiner, chain.tail)) {
       std::ignore = next.remove_member(shard, chain.joiner.replica);
     } else if (have_complete_members_ended(chain) && !find_restorable_member(chain)) {
       std::ignore = next.mark_lost(shard);

@@ -5,19 +5,25 @@
 namespace rackpool::device {
 namespace {
 
-// By device id, the number of replicas once the current moves have finished.
-std::vector<std::size_t> count_final_members(const ShardMap& map) {
-  std::vector<std::size_t> counts(map.device_count);
-  for (const ReplicaChain& chain : map.chains) {
-    std::array members{chain.head, chain.tail};
-    if (chain.joiner.exists()) members[chain.replaces_head ? 0 : 1] = chain.joiner;
-    for (const ChainMember& member : members) counts[to_integer(member.device)] += member.exists();
+// By device id, once the current moves have finished. A tail holds its shard's pages and serves its
+// reads, and a head executes its changes. The root is small, and does not count.
+struct RoleCounts {
+  explicit RoleCounts(const ShardMap& map) : heads(map.device_count), tails(map.device_count) {
+    for (const ReplicaChain& chain : std::span(map.chains).subspan(1)) {
+      const bool is_moving = chain.joiner.exists();
+      ++heads[to_integer((is_moving && chain.replaces_head ? chain.tail : chain.head).device)];
+      ++tails[to_integer((is_moving ? chain.joiner : chain.tail).device)];
+    }
   }
-  return counts;
-}
+
+  std::vector<int> heads;
+  std::vector<int> tails;
+};
 
 }  // namespace
 
+// The target always becomes the tail. Replacing a head makes the tail the head, and replacing a
+// tail changes no head. So the heads' and then the tails' sums of squares fall, and the moves end.
 std::optional<Move> select_move(const ShardMap& map, DeviceId target,
                                 const std::vector<bool>& has_space) {
   const auto is_serving = [&](DeviceId device) {
@@ -31,26 +37,28 @@ std::optional<Move> select_move(const ShardMap& map, DeviceId target,
       })) {
     return std::nullopt;
   }
-  const std::vector<std::size_t> counts = count_final_members(map);
-  const auto has_better_target = [&](const ReplicaChain& chain) {
-    for (std::uint32_t id = 0; id < map.device_count; ++id) {
-      if (is_eligible(DeviceId{id}, chain) && counts[id] < counts[to_integer(target)]) return true;
-    }
-    return false;
-  };
+  const auto [heads, tails] = RoleCounts(map);
   std::optional<Move> best_move;
-  std::size_t best_count = counts[to_integer(target)] + 1;
-  // The root comes last, because its move delays the leases and frees little memory.
-  for (std::uint32_t index = map.get_shard_count(); index-- > 0;) {
+  // The priority of the reason, and then the number of heads on the chain's head device.
+  std::pair<int, int> best_rank;
+  for (std::uint32_t index = 0; index < map.get_shard_count(); ++index) {
     const ReplicaChain& chain = map.chains[index];
-    if (chain.joiner.exists() || !is_eligible(target, chain) || has_better_target(chain)) continue;
-    for (const ChainMember& member : {chain.tail, chain.head}) {
-      const std::size_t count =
-          is_serving(member.device) ? counts[to_integer(member.device)] : SIZE_MAX;
-      if (count <= best_count) continue;
-      best_count = count;
-      best_move = {ShardId{index}, member.replica};
-    }
+    bool is_best_target = !chain.joiner.exists() && is_eligible(target, chain);
+    for (std::uint32_t id = 0; is_best_target && id < map.device_count; ++id)
+      is_best_target = !is_eligible(DeviceId{id}, chain) || tails[id] >= tails[to_integer(target)];
+    if (!is_best_target) continue;
+    const std::uint32_t head = to_integer(chain.head.device);
+    const std::uint32_t tail = to_integer(chain.tail.device);
+    const auto consider_move = [&](int priority, bool is_due, const ChainMember& leaving) {
+      if (const std::pair rank(priority, heads[head]); is_due && rank > best_rank) {
+        best_rank = rank;
+        best_move = {ShardId{index}, leaving.replica};
+      }
+    };
+    consider_move(3, !is_serving(chain.tail.device), chain.tail);
+    consider_move(3, !is_serving(chain.head.device), chain.head);
+    consider_move(2, index != 0 && heads[head] > heads[tail] + 1, chain.head);
+    consider_move(1, index != 0 && tails[tail] > tails[to_integer(target)] + 1, chain.tail);
   }
   return best_move;
 }

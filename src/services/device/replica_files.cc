@@ -83,12 +83,32 @@ std::uint64_t get_file_bytes(const ShardMap& map) {
   return kPageBytes + round_up(to_integer(map.geometry.get_end_offset()), kPageBytes);
 }
 
+Status allocate_file_range(int descriptor, std::uint64_t begin, std::uint64_t end) {
+  if (TEMP_FAILURE_RETRY(::fallocate(descriptor, 0, static_cast<off_t>(begin),
+                                     static_cast<off_t>(end - begin))) == 0) {
+    return {};
+  }
+  if (errno == ENOSPC || errno == ENOMEM)
+    return make_error(ErrorCode::full, "the device has too little free memory");
+  return make_system_error("cannot allocate a replica");
+}
+
+// A tmpfs may be as large as all memory, so the allocation itself would invoke the OOM killer.
+Status check_available_memory(std::uint64_t required_bytes) {
+  const std::uint64_t available_bytes = read_available_memory_bytes();
+  if (required_bytes <= available_bytes) return {};
+  return make_error(ErrorCode::full, concatenate("it needs ", format_size(required_bytes),
+                                                 ", but this machine has only ",
+                                                 format_size(available_bytes), " available"));
+}
+
 class MappedReplica final : public shard::ReplicaMemory {
  public:
   MappedReplica(void* address, std::size_t size, FileDescriptor file,
-                std::unique_ptr<SessionRecord> record)
+                std::unique_ptr<SessionRecord> record, std::optional<PoolOffset> hole_begin)
       : header_(*static_cast<ReplicaHeader*>(address)),
         size_(size),
+        hole_begin_(hole_begin),
         file_(std::move(file)),
         record_(std::move(record)),
         change_count_(record_->get_state().round_count) {}
@@ -121,47 +141,62 @@ class MappedReplica final : public shard::ReplicaMemory {
     return std::atomic_ref(header_.change_count).load() >= expected_count;
   }
 
+  [[nodiscard]] bool lacks_segments() const override {
+    return hole_begin_ &&
+           ::lseek(file_.get(), static_cast<off_t>(kPageBytes + to_integer(*hole_begin_)),
+                   SEEK_DATA) < 0 &&
+           errno == ENXIO;
+  }
+
+  bool allocate_range(PoolRange range) override {
+    const std::uint64_t begin = kPageBytes + to_integer(range.offset);
+    return check_available_memory(range.size) &&
+           allocate_file_range(file_.get(), begin, begin + range.size);
+  }
+
+  void release_range(PoolRange range) override {
+    if (::madvise(get_address() + to_integer(range.offset), range.size, MADV_REMOVE) != 0)
+      ReplicaMemory::release_range(range);
+  }
+
   // Without the record, a kill of this process would lose the replica.
   void handle_tick() override { std::ignore = record_->recreate_if_deleted(); }
 
  private:
   ReplicaHeader& header_;
   const std::size_t size_;
+  // From where the file was created without memory.
+  const std::optional<PoolOffset> hole_begin_;
   const FileDescriptor file_;
   const std::unique_ptr<SessionRecord> record_;
   // The count in `record_`, which is never ahead of the header's.
   const std::atomic_ref<std::uint64_t> change_count_;
 };
 
-Status allocate_range(int descriptor, std::uint64_t begin, std::uint64_t end) {
-  if (TEMP_FAILURE_RETRY(::fallocate(descriptor, 0, static_cast<off_t>(begin),
-                                     static_cast<off_t>(end - begin))) == 0) {
-    return {};
-  }
-  if (errno == ENOSPC || errno == ENOMEM)
-    return make_error(ErrorCode::full, "the device has too little free memory");
-  return make_system_error("cannot allocate a replica");
-}
-
 // The ranges of the segment tables are smaller than a page.
 Result<std::unique_ptr<shard::ReplicaMemory>> map_replica(FileDescriptor file, const ShardMap& map,
-                                                          ShardId shard) {
+                                                          ShardId shard,
+                                                          bool omits_segments = false) {
+  const PoolOffset segments_begin = map.geometry.get_segment_offset(SegmentId{0});
   std::uint64_t begin = 0;
   std::uint64_t end = kPageBytes;
   for (const PoolRange& range : map.list_ranges(shard)) {
+    if (omits_segments && range.offset >= segments_begin) break;
     const std::uint64_t position = kPageBytes + to_integer(range.offset);
     if (position / kPageBytes * kPageBytes > end) {
-      RACKPOOL_TRY(allocate_range(file.get(), begin, end));
+      RACKPOOL_TRY(allocate_file_range(file.get(), begin, end));
       begin = position;
     }
     end = round_up(position + range.size, kPageBytes);
   }
-  RACKPOOL_TRY(allocate_range(file.get(), begin, end));
+  RACKPOOL_TRY(allocate_file_range(file.get(), begin, end));
   RACKPOOL_ASSIGN(record, open_session_record(file));
   const std::size_t size = get_file_bytes(map);
   void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) return make_system_error("cannot map a replica");
-  return std::make_unique<MappedReplica>(address, size, std::move(file), std::move(record));
+  return std::make_unique<MappedReplica>(
+      address, size, std::move(file), std::move(record),
+      omits_segments ? std::optional(segments_begin) : std::nullopt);
 }
 
 std::vector<fs::path> list_replica_paths(const fs::path& directory) {
@@ -268,15 +303,8 @@ std::vector<fs::path> ReplicaFiles::list_stale_paths() const {
 }
 
 Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
-    const ShardMap& map, ShardId shard, ReplicaId replica) const {
-  // A tmpfs may be as large as all memory, so the allocation itself would invoke the OOM killer.
-  const std::uint64_t required_bytes = map.get_replica_bytes(shard);
-  if (const std::uint64_t available_bytes = read_available_memory_bytes();
-      required_bytes > available_bytes) {
-    return make_error(ErrorCode::full, concatenate("it needs ", format_size(required_bytes),
-                                                   ", but this machine has only ",
-                                                   format_size(available_bytes), " available"));
-  }
+    const ShardMap& map, ShardId shard, ReplicaId replica, bool omits_segments) const {
+  if (!omits_segments) RACKPOOL_TRY(check_available_memory(map.get_replica_bytes(shard)));
   const fs::path path = get_path(shard, replica);
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   const ReplicaHeader header{.pool_id = map.geometry.pool_id,
@@ -286,7 +314,7 @@ Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
       ::ftruncate(file.get(), static_cast<off_t>(get_file_bytes(map))) != 0) {
     return make_system_error(concatenate("cannot create ", path));
   }
-  return map_replica(std::move(file), map, shard);
+  return map_replica(std::move(file), map, shard, omits_segments);
 }
 
 Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::restore_replica(

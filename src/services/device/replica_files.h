@@ -27,9 +27,10 @@ class ReplicaFiles {
   // Returns the undamaged and current replicas of the pool of `map`, with their positions.
   [[nodiscard]] std::vector<ReplicaReport> list_replicas(const ShardMap& map) const;
   [[nodiscard]] std::vector<std::filesystem::path> list_stale_paths() const;
-  // Returns zeroed and allocated memory. Fails with `full` if it does not fit.
+  // Returns zeroed memory, which is allocated except for omitted segments. Fails with `full` if it
+  // does not fit.
   [[nodiscard]] Result<std::unique_ptr<shard::ReplicaMemory>> create_replica(
-      const ShardMap& map, ShardId shard, ReplicaId replica) const;
+      const ShardMap& map, ShardId shard, ReplicaId replica, bool omits_segments = false) const;
   // Gives the memory of `previous` the further id `replica`.
   [[nodiscard]] Result<std::unique_ptr<shard::ReplicaMemory>> restore_replica(
       const ShardMap& map, ShardId shard, ReplicaId previous, ReplicaId replica) const;

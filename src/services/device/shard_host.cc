@@ -5,6 +5,7 @@
 #include "core/base/errors.h"
 #include "core/fabric/transport/local/device_files.h"
 #include "core/pool/creation/shard_plan.h"
+#include "services/device/device_status.h"
 
 namespace rackpool::device {
 namespace {
@@ -125,10 +126,13 @@ Result<ReplicaId> ShardHost::add_replica(const ReplicaPlan& plan) {
   using Role = ReplicaPlan::Role;
   const State state = get_state();
   const ReplicaId replica{get_system_runtime().get_random() | 1};
-  RACKPOOL_ASSIGN(memory,
-                  plan.role == Role::restored_head
-                      ? files_.restore_replica(*state.map, plan.shard, plan.previous, replica)
-                      : files_.create_replica(*state.map, plan.shard, replica));
+  RACKPOOL_ASSIGN(
+      memory,
+      plan.role == Role::restored_head
+          ? files_.restore_replica(*state.map, plan.shard, plan.previous, replica)
+          : files_.create_replica(*state.map, plan.shard, replica,
+                                  plan.role == Role::first_head &&
+                                      state.map->device_count >= kMinReplicatedDeviceCount));
   if (options_.device_words != nullptr)
     memory->publisher = {local::get_replica_words(memory->get_address()), *options_.device_words,
                          plan.shard};

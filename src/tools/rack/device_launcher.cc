@@ -119,8 +119,10 @@ Status prepare_devices(RackChange& change, Settings& settings, std::uint32_t loc
   RACKPOOL_ASSIGN(file_bytes, compute_pool_file_bytes(settings.pool));
   const std::uint32_t copy_count =
       settings.device_count >= device::kMinReplicatedDeviceCount ? 2 : 1;
-  return change.provide_device_memory(file_bytes / settings.device_count * copy_count *
-                                      local_count);
+  // The second copy of a segment is allocated when values use it.
+  const std::uint64_t total_bytes =
+      copy_count * file_bytes - (copy_count - 1) * std::min(settings.pool.pool_bytes, file_bytes);
+  return change.provide_device_memory(total_bytes / settings.device_count * local_count);
 }
 
 bool is_device_responding(const RackLayout& rack, std::uint32_t device_id) {

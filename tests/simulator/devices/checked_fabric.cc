@@ -48,6 +48,9 @@ class ShardedPool::CheckedLink final : public Link {
     return link_->get_round_trip_bytes();
   }
   [[nodiscard]] bool has_shards() const override { return true; }
+  [[nodiscard]] std::shared_ptr<const ShardMap> get_shard_map() const override {
+    return link_->get_shard_map();
+  }
   [[nodiscard]] bool has_network_latency() const override { return true; }
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {
     return link_->get_loss_flag();

@@ -177,6 +177,12 @@ void ReplicationChecker::check_replica(const ShardMap& map, ShardId shard,
          line = line + kLineBytes) {
       if (std::memcmp(memory + to_integer(line), pool_.device_.get_address(line), kLineBytes) == 0)
         continue;
+      // A head zeroes segments that are free or have a single copy, and may then copy them.
+      const Bytes bytes(memory + to_integer(line), kLineBytes);
+      if (const auto segment = pool_.device_.find_segment(line);
+          segment && map.marks.exist() && std::ranges::count(bytes, std::byte{}) == kLineBytes) {
+        continue;
+      }
       recorder_.report_violation("replication", "a complete member of ", map.describe_shard(shard),
                                  " differs at ", pool_.describe_offset(line));
     }

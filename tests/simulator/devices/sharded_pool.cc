@@ -314,7 +314,7 @@ void ShardedPool::restore_shard(ShardId shard) {
   if (chain.is_lost) return;
   ChainMember previous;
   Image* latest_image = nullptr;
-  for (const ChainMember& member : {chain.head, chain.tail}) {
+  for (const ChainMember& member : {chain.tail, chain.head}) {
     if (!chain.is_complete_member(member.replica)) continue;
     if (!is_reachable(member.device) || find_status(member)) return;
     const auto& images = get_state(member.device).images;
@@ -359,8 +359,8 @@ void ShardedPool::repair_shard(ShardId shard) {
 void ShardedPool::move_replica(DeviceId id) {
   const ShardId shard{static_cast<std::uint32_t>(random_.draw_below(map_.get_shard_count()))};
   const ReplicaChain chain = map_.get_chain(shard);
-  if (!chain.serves_reads_at_tail() || chain.is_lost || chain.joiner.exists() ||
-      chain.has_member_on(id) || !is_reachable(id))
+  if (!chain.is_redundant() || chain.joiner.exists() || chain.has_member_on(id) ||
+      !is_reachable(id))
     return;
   const ChainMember joiner = add_replica(id, shard, ReplicaOrigin::empty, create_image());
   const ChainMember& leaving = random_.draw_percent(50) ? chain.head : chain.tail;

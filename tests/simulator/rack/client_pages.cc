@@ -1,4 +1,5 @@
 // The page operations of Client.
+#include "core/page_cache/page_batch.h"
 #include "simulator/checkers/value_pattern.h"
 #include "simulator/rack/client.h"
 
@@ -84,7 +85,10 @@ void Client::change_pages(std::uint32_t source_index) {
   const std::uint64_t choice = random_.draw_below(100);
   if (choice < 40) {
     fill_pattern(source.pattern, 0, page);
-    check_call("insert_page", [&] { return page_cache::insert_page(*session_, key, page); },
+    const PlacementHint hint = world_.configuration.has_single_copies && choice < 35
+                                   ? PlacementHint(choice % 3)
+                                   : std::nullopt;
+    check_call("insert_page", [&] { return page_cache::insert_page(*session_, key, page, hint); },
                {ErrorCode::full});
   } else if (choice < 75) {
     if (check_call("read_page", [&] { return page_cache::read_page(*session_, key, 0, page); },

@@ -223,6 +223,7 @@ Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count) {
   if (seed >= kFirstShardedSeed) draw_device_faults(random, configuration);
   draw_workload(random, configuration);
   if (configuration.device_count > 2) configuration.move_count = random.draw_from({0, 0, 10, 60});
+  configuration.has_single_copies = configuration.device_count > 1 && random.draw_percent(50);
   if (seed % kFirstGrowthSeed >= kFirstResizeSeed && seed < kFirstShardedSeed)
     draw_resize(random, configuration);
   return configuration;
@@ -238,6 +239,7 @@ std::vector<std::string_view> list_features(const Configuration& configuration) 
   if (configuration.device_count > 1 &&
       configuration.devices.detection_time > configuration.pool.renew_deadline)
     features.emplace_back("slow_failover");
+  if (configuration.has_single_copies) features.emplace_back("single_copies");
   if (configuration.move_count != 0) features.emplace_back("moves");
   if (configuration.device_fault_count != 0)
     append_frequent_kinds(configuration.device_faults, kDeviceFaultNames, features);

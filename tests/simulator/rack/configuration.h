@@ -152,6 +152,8 @@ struct Configuration {
   std::uint32_t device_fault_count = 0;
   // Attempts to move a replica to another device.
   std::uint32_t move_count = 0;
+  // Whether pages with a placement hint have one copy.
+  bool has_single_copies = false;
   // How long the clients run and faults begin.
   Duration duration{};
 
@@ -169,7 +171,7 @@ struct Configuration {
 [[nodiscard]] Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count = 0);
 // Returns the operations and faults that make up at least a quarter of their kind, "deadlines" or
 // "no_deadlines", "damage" or "no_damage", and "remote", "devices", "growth", "slow_failover",
-// "moves" and "one_node" if they apply.
+// "moves", "single_copies" and "one_node" if they apply.
 [[nodiscard]] std::vector<std::string_view> list_features(const Configuration& configuration);
 [[nodiscard]] std::string describe_configuration(const Configuration& configuration);
 

@@ -91,8 +91,9 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
         .store(PortWord{Incarnation{kMaxNodeCount}, PortState::revoked}.encode());
   }
   if (configuration.device_count == 1) return;
-  devices = std::make_unique<ShardedPool>(scheduler, pool, recorder,
-                                          plan_shards(layout, configuration.device_count),
+  ShardMap map = plan_shards(layout, configuration.device_count);
+  if (!configuration.has_single_copies) map.marks = {};
+  devices = std::make_unique<ShardedPool>(scheduler, pool, recorder, std::move(map),
                                           configuration.devices, random.draw_bits());
 }
 

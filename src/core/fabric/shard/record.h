@@ -7,6 +7,7 @@
 
 #include "core/fabric/executor/direct_memory.h"
 #include "core/fabric/shard/messages.h"
+#include "core/fabric/shard/segment_memory.h"
 #include "core/fabric/shard/wire.h"
 
 namespace rackpool::shard {
@@ -23,9 +24,9 @@ struct RecordPosition {
 };
 
 struct RecordHeader {
-  // From 1 in each stream. A probe has the number of the next record.
+  // From 1 in each term. A probe has the number of the next record.
   std::uint64_t number = 0;
-  // The number of earlier retransmissions in this stream.
+  // The number of earlier retransmissions in this term.
   std::uint32_t generation = 0;
   // 1 if this is no record, and only asks for an acknowledgement.
   std::uint32_t is_probe = 0;
@@ -49,7 +50,7 @@ struct ResultKey {
 };
 
 struct Acknowledgement {
-  ReplicaId replica = ReplicaId::none;
+  std::uint64_t term = 0;
   // The records that this replica has, and also its joiner if it feeds one.
   std::uint64_t applied_count = 0;
   ShardId shard{};
@@ -101,6 +102,9 @@ class RecordingMemory {
  public:
   explicit RecordingMemory(const Device& device) : memory_(device) {}
 
+  // Without it, all lines are stored.
+  void set_segments(SegmentMemory& segments) { segments_ = &segments; }
+
   [[nodiscard]] RecordBuilder& get_record() { return record_; }
 
   [[nodiscard]] std::uint64_t peek_word(PoolOffset offset) const {
@@ -114,7 +118,7 @@ class RecordingMemory {
     return previous;
   }
   void store_lines(const LineWrite& write) {
-    memory_.store_lines(write);
+    if (segments_ == nullptr || segments_->prepare_store(write.offset)) memory_.store_lines(write);
     record_.add_item(ItemKind::lines, write.offset, write.bytes);
   }
   // A tail applies the items in order.
@@ -123,6 +127,7 @@ class RecordingMemory {
 
  private:
   DirectMemory memory_;
+  SegmentMemory* segments_ = nullptr;
   RecordBuilder record_;
 };
 

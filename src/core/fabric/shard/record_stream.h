@@ -1,5 +1,5 @@
-// The sender's end of the stream to a tail or a joiner, for all terms of that member: the records
-// that are not acknowledged yet.
+// The sender's end of the stream to a tail or a joiner: the records that are not acknowledged yet,
+// and the responses that wait for them (invariant 2 of shard_map.h).
 #pragma once
 
 #include <deque>
@@ -9,40 +9,50 @@
 
 namespace rackpool::shard {
 
+struct DeferredResponse {
+  ReplyAddress address;
+  std::vector<std::byte> bytes;
+  // If it acknowledges a record that the sender has received, the number of that record.
+  std::uint64_t received_count = 0;
+};
+
 // One thread uses it at a time.
 class RecordStream {
  public:
   // `header` is that of every record.
-  RecordStream(DeviceTransport& transport, ChainMember receiver, const RequestHeader& header)
+  RecordStream(DeviceTransport& transport, DeviceId receiver, const RequestHeader& header)
       : transport_(transport), receiver_(receiver), header_(header) {}
 
-  [[nodiscard]] const ChainMember& get_receiver() const { return receiver_; }
   [[nodiscard]] std::uint64_t get_acknowledged_count() const { return acknowledged_count_; }
-  [[nodiscard]] RecordPosition get_acknowledged_position() const { return acknowledged_position_; }
-  // For later messages, also those with earlier records.
-  void set_term(std::uint64_t term) { header_.term = term; }
   // Sends the next record, which is a RecordBuilder's, and returns its number.
-  std::uint64_t send_record(std::vector<std::byte> record, RecordPosition position);
-  void handle_acknowledgement(const Acknowledgement& acknowledgement);
+  std::uint64_t send_record(std::vector<std::byte> record, RecordPosition position,
+                            std::optional<DeferredResponse> response);
+  // Returns the greatest `received_count` of the responses that it has sent, or 0.
+  std::uint64_t handle_acknowledgement(const Acknowledgement& acknowledgement);
   // Sends a probe if no record was acknowledged since the previous call. A silent receiver thus
   // costs no retransmission, and one that has missed a record reports that.
   void handle_tick();
+  // Answers every waiting request with `wrong_term`.
+  void refuse_waiting_requests();
+  // Sends the unacknowledged records as the first of `term`. `receiver` has all earlier ones.
+  void continue_in_term(DeviceId receiver, std::uint64_t term);
 
  private:
   struct Entry {
     std::vector<std::byte> record;
     RecordPosition position;
+    std::optional<DeferredResponse> response;
   };
 
   void transmit_message(MutableBytes message, RecordHeader record);
+  void transmit_entries();
 
   DeviceTransport& transport_;
-  ChainMember receiver_;
+  DeviceId receiver_;
   RequestHeader header_;
   // The first has the number `acknowledged_count_` + 1.
   std::deque<Entry> entries_;
   std::uint64_t acknowledged_count_ = 0;
-  RecordPosition acknowledged_position_;
   std::uint64_t acknowledged_count_at_tick_ = 0;
   std::uint32_t generation_ = 0;
 };

@@ -29,7 +29,7 @@ Replica::Replica(const ShardMap& map, DeviceTransport& transport, ShardId shard,
       pool_id_(map.geometry.pool_id),
       transport_(transport),
       memory_(std::move(memory)),
-      state_(map, shard, memory_->get_address()),
+      state_(map, shard, *memory_),
       has_contents_(origin != ReplicaOrigin::empty),
       request_ticks_(shard == kRootShard ? kMaxNodeCount : 0) {
   // The results of their requests are gone, and the latest may be incomplete.
@@ -57,15 +57,20 @@ std::optional<std::size_t> Replica::handle_request(const Request& request,
   if (request.is_read()) {
     if (const std::optional<std::size_t> size = try_read(request, buffer)) return size;
   }
-  return execute_at_head(request, address, buffer);
+  return execute_in_stream(request, address, buffer);
 }
 
-std::optional<std::size_t> Replica::execute_at_head(const Request& request,
-                                                    const ReplyAddress& address,
-                                                    ResponseBuffer& buffer) noexcept {
+std::optional<std::size_t> Replica::execute_in_stream(const Request& request,
+                                                      const ReplyAddress& address,
+                                                      ResponseBuffer& buffer) noexcept {
   const RequestHeader& header = request.header;
   const std::scoped_lock lock(mutex_);
-  if (head_term_.load() != header.term) return write_status(buffer, ResponseStatus::wrong_term);
+  // The sender of a read at a head that omits lines has not yet seen that the tail is complete.
+  const bool is_served = is_receiver_
+                             ? request.is_read() && stream_ && term_ == header.term
+                             : head_term_.load() == header.term &&
+                                   !(request.is_read() && state_.get_segments().omits_lines());
+  if (!is_served) return write_status(buffer, ResponseStatus::wrong_term);
   begin_record(request.entries.size() + request.data.size() + sizeof(ItemHeader) +
                sizeof(ResultKey));
   std::vector<std::byte> response;
@@ -87,10 +92,11 @@ std::optional<std::size_t> Replica::execute_at_head(const Request& request,
     request_ticks_[to_integer(get_node_id(header.issuer))] = tick_count_;
   }
   if (!finish_record()) return write_status(buffer, ResponseStatus::wrong_term);
-  send_record_to_all();
-  if (streams_.empty() || RACKPOOL_MUTANT(respond_before_tail))
+  if (!stream_ || RACKPOOL_MUTANT(respond_before_tail)) {
+    send_record();
     return write_response(buffer, response);
-  defer_response(address, std::move(response));
+  }
+  send_record(DeferredResponse{address, std::move(response)});
   return std::nullopt;
 }
 
@@ -105,19 +111,13 @@ bool Replica::finish_record() {
     memory_->publisher.publish_change();
   if (is_receiver_) return true;
   RACKPOOL_EVENT(shard_record_created, to_integer(shard_), position_.term, position_.number);
-  if (streams_.empty()) report_commit(shard_, position_);
+  if (!stream_) report_commit(shard_, position_);
   return true;
 }
 
-void Replica::send_record_to_all() {
-  if (streams_.empty()) return;
-  std::vector<std::byte> record = state_.get_record().take_record();
-  if (streams_.size() > 1) streams_.front().send_record(record, position_);
-  streams_.back().send_record(std::move(record), position_);
-}
-
-void Replica::defer_response(const ReplyAddress& address, std::vector<std::byte> bytes) {
-  deferred_responses_.push_back({address, std::move(bytes), position_, received_count_});
+std::uint64_t Replica::send_record(std::optional<DeferredResponse> response) {
+  if (!stream_) return 0;
+  return stream_->send_record(state_.get_record().take_record(), position_, std::move(response));
 }
 
 std::optional<std::size_t> Replica::apply_record(const Request& request,
@@ -127,9 +127,9 @@ std::optional<std::size_t> Replica::apply_record(const Request& request,
   const auto record = reader.read_value<RecordHeader>();
   const std::scoped_lock lock(mutex_);
   const auto make_acknowledgement = [&](std::uint64_t applied_count, bool has_gap) {
-    return make_response(
-        ResponseStatus::success,
-        get_value_bytes(Acknowledgement{id_, applied_count, shard_, record.generation, has_gap}));
+    return make_response(ResponseStatus::success,
+                         get_value_bytes(Acknowledgement{request.header.term, applied_count, shard_,
+                                                         record.generation, has_gap}));
   };
   if (!is_receiver_ || request.header.term != term_) {
     if (RACKPOOL_MUTANT(acknowledge_record_of_old_term))
@@ -140,23 +140,25 @@ std::optional<std::size_t> Replica::apply_record(const Request& request,
   if (RACKPOOL_MUTANT(accept_record_after_gap) && record.number > received_count_)
     received_count_ = record.number - 1;
   if (record.is_probe == 0 && record.number == received_count_ + 1) {
-    const Bytes items = reader.get_rest();
+    // A stream that continues in a new term starts with records that may have arrived already.
+    const bool is_repeated = has_contents_ && record.position <= position_;
+    const Bytes items = is_repeated ? Bytes() : reader.get_rest();
     begin_record(items.size());
     state_.get_record().add_items(items);
-    position_ = record.position;
+    position_ = std::max(position_, record.position);
     received_count_ = record.number;
     if (!state_.apply_items(items, has_contents_) || !finish_record()) {
       end_replica();
       return write_status(buffer, ResponseStatus::wrong_term);
     }
-    send_record_to_all();
-    if (!streams_.empty() && !RACKPOOL_MUTANT(acknowledge_before_joiner)) {
-      defer_response(address, make_acknowledgement(received_count_, false));
+    if (stream_ && !RACKPOOL_MUTANT(acknowledge_before_joiner)) {
+      send_record(
+          DeferredResponse{address, make_acknowledgement(received_count_, false), received_count_});
       return std::nullopt;
     }
     confirmed_count_ = received_count_;
-    if (!is_moving_) report_commit(shard_, position_);
-    if (!is_moving_ && has_contents_ && read_term_.load() == 0) {
+    if (send_record() == 0) report_commit(shard_, position_);
+    if (!stream_ && has_contents_ && read_term_.load() == 0) {
       read_term_.store(term_);
       publish_term();
     }
@@ -165,27 +167,11 @@ std::optional<std::size_t> Replica::apply_record(const Request& request,
       buffer, make_acknowledgement(confirmed_count_, record.number > received_count_ + 1));
 }
 
-// An acknowledgement of an earlier term still holds, because its stream continues.
 void Replica::handle_acknowledgement(const Acknowledgement& acknowledgement) noexcept {
   const std::scoped_lock lock(mutex_);
-  if (streams_.empty()) return;
-  RecordPosition acknowledged_position = position_;
-  for (RecordStream& stream : streams_) {
-    if (stream.get_receiver().replica == acknowledgement.replica)
-      stream.handle_acknowledgement(acknowledgement);
-    if (&stream == &streams_.front() || !RACKPOOL_MUTANT(respond_before_joiner))
-      acknowledged_position = std::min(acknowledged_position, stream.get_acknowledged_position());
-  }
-  for (; !deferred_responses_.empty() &&
-         deferred_responses_.front().position <= acknowledged_position;
-       deferred_responses_.pop_front()) {
-    const DeferredResponse& response = deferred_responses_.front();
-    confirmed_count_ = response.received_count;
-    if (!is_receiver_) report_commit(shard_, response.position);
-    transport_.send_response(response.address, response.bytes);
-  }
-  while (!copy_records_.empty() &&
-         copy_records_.front() <= streams_.back().get_acknowledged_count())
+  if (!stream_ || acknowledgement.term != term_) return;
+  confirmed_count_ = std::max(confirmed_count_, stream_->handle_acknowledgement(acknowledgement));
+  while (!copy_records_.empty() && copy_records_.front() <= stream_->get_acknowledged_count())
     copy_records_.pop_front();
   continue_copy();
 }
@@ -195,8 +181,7 @@ void Replica::continue_copy() {
     begin_record();
     has_unsent_copy_parts_ = state_.add_copy_part();
     if (!finish_record()) return;
-    copy_records_.push_back(
-        streams_.back().send_record(state_.get_record().take_record(), position_));
+    copy_records_.push_back(send_record());
   }
 }
 
@@ -205,7 +190,7 @@ void Replica::detach_port(Incarnation incarnation) noexcept {
   if (head_term_.load() == 0) return;
   begin_record();
   state_.detach_port(incarnation);
-  if (state_.get_record().has_items() && finish_record()) send_record_to_all();
+  if (state_.get_record().has_items() && finish_record()) send_record();
 }
 
 void Replica::detach_all_ports() noexcept {
@@ -213,7 +198,7 @@ void Replica::detach_all_ports() noexcept {
   if (head_term_.load() == 0) return;
   begin_record();
   state_.detach_all_ports();
-  if (finish_record()) send_record_to_all();
+  if (finish_record()) send_record();
 }
 
 void Replica::handle_tick() {
@@ -221,7 +206,8 @@ void Replica::handle_tick() {
   if (!memory_->is_intact()) end_replica();
   memory_->handle_tick();
   if (head_term_.load() != 0) ++tick_count_;
-  for (RecordStream& stream : streams_) stream.handle_tick();
+  if (stream_) stream_->handle_tick();
+  state_.get_segments().release_next_segment();
   if (RACKPOOL_MUTANT(publish_term_after_serving)) publish_term(/*is_tick=*/true);
 }
 
@@ -229,10 +215,9 @@ std::optional<ReplicaStatus> Replica::get_status() {
   const std::scoped_lock lock(mutex_);
   if (has_ended_) return std::nullopt;
   const bool is_acknowledged = copy_records_.empty() || RACKPOOL_MUTANT(report_unacknowledged_copy);
-  return ReplicaStatus{shard_, id_, term_,
-                       is_receiver_
-                           ? has_contents_
-                           : !streams_.empty() && !has_unsent_copy_parts_ && is_acknowledged};
+  return ReplicaStatus{
+      shard_, id_, term_,
+      is_receiver_ ? has_contents_ : stream_ && !has_unsent_copy_parts_ && is_acknowledged};
 }
 
 void Replica::publish_term(bool is_tick) {
@@ -252,35 +237,25 @@ void Replica::leave_term() {
   publish_term();
   is_receiver_ = has_unsent_copy_parts_ = false;
   copy_records_.clear();
-  for (const DeferredResponse& response : std::exchange(deferred_responses_, {})) {
-    transport_.send_response(response.address,
-                             get_value_bytes(ResponseHeader{ResponseStatus::wrong_term}));
-  }
+  if (stream_) stream_->refuse_waiting_requests();
 }
 
 void Replica::end_replica() {
-  streams_.clear();
   has_ended_ = true;
   leave_term();
+  stream_.reset();
 }
 
-void Replica::update_streams(const ReplicaChain& chain) {
-  const bool feeds_joiner = (chain.replaces_head ? chain.tail : chain.head).replica == id_;
-  const std::array receivers{is_receiver_ ? ChainMember{} : chain.tail,
-                             feeds_joiner ? chain.joiner : ChainMember{}};
-  streams_.remove_if([&](const RecordStream& stream) {
-    return std::ranges::count(receivers, stream.get_receiver()) == 0;
-  });
-  for (RecordStream& stream : streams_) stream.set_term(term_);
-  for (const ChainMember& receiver : receivers) {
-    if (!receiver.exists() ||
-        std::ranges::count(streams_, receiver, &RecordStream::get_receiver) != 0)
-      continue;
-    streams_.emplace_back(transport_, receiver,
-                          RequestHeader{RequestType::replicate, 0, shard_, pool_id_, term_});
-    state_.begin_copy();
-    has_unsent_copy_parts_ = true;
-  }
+void Replica::update_stream(const ReplicaChain& chain) {
+  if (!is_receiver_ && chain.is_tail_complete && stream_)
+    return stream_->continue_in_term(chain.tail.device, term_);
+  stream_.reset();
+  const ChainMember& next = is_receiver_ ? chain.joiner : chain.tail;
+  if (!next.exists() || next.replica == id_) return;
+  stream_.emplace(transport_, next.device,
+                  RequestHeader{RequestType::replicate, 0, shard_, pool_id_, term_});
+  state_.begin_copy();
+  has_unsent_copy_parts_ = true;
   continue_copy();
 }
 
@@ -290,13 +265,15 @@ bool Replica::adopt_chain(const ReplicaChain& chain) noexcept {
     if (term_ != 0) end_replica();
     return !has_ended_;
   }
-  if (has_ended_ || chain.term == term_) return !has_ended_;
+  if (has_ended_) return false;
+  const bool is_head = chain.head.replica == id_;
+  state_.get_segments().set_omits_lines(is_head && chain.is_redundant());
+  if (chain.term == term_) return true;
   const bool is_new = std::exchange(term_, chain.term) == 0 && !has_contents_;
   const bool was_complete_receiver = is_receiver_ && has_contents_;
-  const bool is_head = chain.head.replica == id_;
   leave_term();
   if (chain.is_lost) {
-    streams_.clear();
+    stream_.reset();
     return true;
   }
   // No legal transition gives a role to other memory than this.
@@ -306,18 +283,19 @@ bool Replica::adopt_chain(const ReplicaChain& chain) noexcept {
     return false;
   }
   is_receiver_ = !is_head;
-  is_moving_ = chain.joiner.exists() && !RACKPOOL_MUTANT(read_tail_during_move);
-  confirmed_count_ = received_count_;
+  confirmed_count_ = received_count_ = 0;
   if (is_head) {
     RACKPOOL_EVENT(shard_records_inherited, to_integer(shard_), position_.term, position_.number);
     RACKPOOL_EVENT(shard_term_began, to_integer(shard_), term_);
     position_ = {term_, 0};
     head_term_.store(term_);
   }
-  if (is_head ? !chain.is_tail_complete : !is_moving_) report_commit(shard_, position_);
-  if (is_head ? !chain.tail.exists() : has_contents_ && !is_moving_) read_term_.store(term_);
+  const bool is_last = is_head ? !chain.tail.exists() : !chain.joiner.exists();
+  if (is_head ? !chain.is_tail_complete : is_last) report_commit(shard_, position_);
+  if (has_contents_ && (is_last || (!is_head && RACKPOOL_MUTANT(read_tail_during_move))))
+    read_term_.store(term_);
   publish_term();
-  update_streams(chain);
+  update_stream(chain);
   return !has_ended_;
 }
 

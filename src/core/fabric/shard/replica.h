@@ -1,7 +1,6 @@
 // One copy of a shard, and its role in the shard's chain.
 #pragma once
 
-#include <list>
 #include <mutex>
 
 #include "core/fabric/shard/record_stream.h"
@@ -41,20 +40,11 @@ class Replica {
   [[nodiscard]] bool adopt_chain(const ReplicaChain& chain) noexcept;
 
  private:
-  // A response that waits until every stream has acknowledged `position` (invariant 2).
-  struct DeferredResponse {
-    ReplyAddress address;
-    std::vector<std::byte> bytes;
-    RecordPosition position;
-    // The value of `received_count_` at that position.
-    std::uint64_t received_count = 0;
-  };
-
   // Returns the size of the response, or nullopt if the replica does not serve the read's term.
   [[nodiscard]] std::optional<std::size_t> try_read(const Request& request, ResponseBuffer& buffer);
-  [[nodiscard]] std::optional<std::size_t> execute_at_head(const Request& request,
-                                                           const ReplyAddress& address,
-                                                           ResponseBuffer& buffer) noexcept;
+  [[nodiscard]] std::optional<std::size_t> execute_in_stream(const Request& request,
+                                                             const ReplyAddress& address,
+                                                             ResponseBuffer& buffer) noexcept;
   [[nodiscard]] std::optional<std::size_t> apply_record(const Request& request,
                                                         const ReplyAddress& address,
                                                         ResponseBuffer& buffer) noexcept;
@@ -62,17 +52,17 @@ class Replica {
   // The caller of the following holds `mutex_`.
 
   void begin_record(std::size_t expected_bytes = 0) {
-    state_.get_record().begin_record(!streams_.empty(), expected_bytes);
+    state_.get_record().begin_record(stream_.has_value(), expected_bytes);
   }
   // Gives the record its position. Returns false if the replica has ended instead.
   bool finish_record();
-  void send_record_to_all();
-  void defer_response(const ReplyAddress& address, std::vector<std::byte> bytes);
+  // Sends the record, if there is a stream, and returns its number.
+  std::uint64_t send_record(std::optional<DeferredResponse> response = std::nullopt);
   void continue_copy();
   // Follows each change of `head_term_` or `read_term_`, for rules 3 and 5 of direct_reader.h.
   void publish_term(bool is_tick = false);
-  // Keeps or starts the stream to each member of `chain` that this replica feeds.
-  void update_streams(const ReplicaChain& chain);
+  // Continues, starts or ends the stream to the next member of `chain`.
+  void update_stream(const ReplicaChain& chain);
   void leave_term();
   void end_replica();
 
@@ -93,20 +83,17 @@ class Replica {
   std::uint64_t term_ = 0;
   // Whether it is the tail or the joiner.
   bool is_receiver_ = false;
-  bool is_moving_ = false;
   bool has_ended_ = false;
   // False while a copy has not arrived completely.
   bool has_contents_;
   // Of the latest record that it has created or applied.
   RecordPosition position_;
-  // The records that it has applied, and those of them for which no joiner is awaited.
+  // The records of `term_` that it has received, and those of them for which no joiner is awaited.
   std::uint64_t received_count_ = 0;
   std::uint64_t confirmed_count_ = 0;
 
-  // To the tail, the joiner or both. Only the last can have a copy in progress.
-  std::list<RecordStream> streams_;
-  // In the order of their positions.
-  std::deque<DeferredResponse> deferred_responses_;
+  // From a head to its tail, or from a tail to the joiner.
+  std::optional<RecordStream> stream_;
   // The numbers of the copy's records that are not acknowledged, in order.
   std::deque<std::uint64_t> copy_records_;
   bool has_unsent_copy_parts_ = false;

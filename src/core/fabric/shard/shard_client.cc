@@ -147,7 +147,7 @@ class ShardClient::Exchange {
     std::memcpy(request.words.data(), &header, sizeof header);
     request.call.payload = request.payload;
     request.call.outputs = request.outputs;
-    const bool is_at_tail = request.is_read() && chain.serves_reads_at_tail();
+    const bool is_at_tail = request.is_read() && chain.is_tail_complete;
     prepare_call(request.call, (is_at_tail ? chain.tail : chain.head).device, lane_,
                  std::as_bytes(std::span(request.words)));
     if (!is_at_tail || RACKPOOL_MUTANT(skip_term_check)) return;

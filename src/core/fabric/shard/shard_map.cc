@@ -1,6 +1,9 @@
 #include "core/fabric/shard/shard_map.h"
 
+#include <map>
+
 #include "core/base/errors.h"
+#include "core/fabric/device.h"
 #include "core/fabric/pool_file/pool_file_layout.h"
 #include "core/fabric/shard/wire.h"
 
@@ -19,6 +22,7 @@ struct MapHeader {
   std::uint64_t shard_count;
   std::uint64_t restore_count;
   Geometry geometry;
+  SingleCopyMarks marks;
 };
 
 struct EncodedChain {
@@ -31,7 +35,8 @@ struct EncodedChain {
   std::uint32_t is_lost;
   ReplicaId joiner_replica;
   DeviceId joiner_device;
-  std::uint32_t replaces_head;
+  std::uint16_t replaces_head;
+  std::uint16_t has_lost_pages;
 };
 
 // The bytes of the address follow it.
@@ -76,6 +81,15 @@ bool has_valid_ranges(const ShardMap& map) {
   });
 }
 
+bool has_valid_marks(const ShardMap& map) {
+  const auto& [first_word, stride_bytes, page_label] = map.marks;
+  return !map.marks.exist() ||
+         ((to_integer(first_word) | stride_bytes) % kWordBytes == 0 && stride_bytes <= kLineBytes &&
+          is_range_below(first_word,
+                         map.geometry.get_segment_capacity() * stride_bytes + kWordBytes,
+                         map.geometry.get_end_offset()));
+}
+
 // Replaces the chain of `shard` with the result of `change`, which is nullopt if `rule` is broken.
 template <typename Change>
 Status change_chain(ShardMap& map, ShardId shard, const char* rule, Change change) {
@@ -90,7 +104,11 @@ Status change_chain(ShardMap& map, ShardId shard, const char* rule, Change chang
     return make_error(ErrorCode::conflict, concatenate("shard ", to_integer(shard), " in term ",
                                                        chain.term, ": ", rule));
   }
+  const bool has_lost_pages =
+      chain.has_lost_pages || (map.marks.exist() && chain.is_tail_complete &&
+                               !next->is_tail_complete && next->head.device == chain.head.device);
   chain = *next;
+  chain.has_lost_pages = has_lost_pages;
   ++map.version;
   return {};
 }
@@ -155,13 +173,39 @@ std::array<DeviceId, 2> ShardMap::get_preferred_devices(ShardId shard) const {
   if (candidates.empty()) return {};
   const std::size_t index = to_integer(shard);
   const std::size_t count = candidates.size();
-  const std::size_t distance = 1 + index / count % std::max<std::size_t>(count - 1, 1);
+  const std::size_t distance =
+      1 + (std::max<std::size_t>(index, 1) - 1) / count % std::max<std::size_t>(count - 1, 1);
   return {candidates[index % count], candidates[(index + distance) % count]};
 }
 
 std::vector<std::string> ShardMap::extend_addresses(std::vector<std::string> addresses) const {
   while (addresses.size() < devices.size()) addresses.push_back(devices[addresses.size()].address);
   return addresses;
+}
+
+ShardId find_shard(const ShardMap& map, PoolOffset offset) { return map.find_extent(offset).shard; }
+
+std::optional<MarkLocation> find_mark_after_loss(const ShardMap& map, PoolOffset offset) {
+  const Geometry& geometry = map.geometry;
+  const PoolOffset begin = geometry.get_segment_offset(SegmentId{0});
+  if (offset < begin || !map.get_chain(find_shard(map, offset)).has_lost_pages) return std::nullopt;
+  const SegmentId segment{static_cast<std::uint32_t>((offset - begin) >> geometry.segment_shift)};
+  if (to_integer(segment) >= geometry.get_segment_capacity()) return std::nullopt;
+  return MarkLocation{map.marks, geometry.get_permission_offset(segment),
+                      map.marks.get_word_offset(segment)};
+}
+
+ShardId select_page_shard(const ShardMap& map, std::uint64_t hint) {
+  std::map<DeviceId, std::vector<ShardId>> shards_by_device;
+  for (std::uint32_t index = 1; index < map.get_shard_count(); ++index) {
+    const ReplicaChain& chain = map.chains[index];
+    shards_by_device[(chain.tail.exists() ? chain.tail : chain.head).device].push_back(
+        ShardId{index});
+  }
+  const std::size_t count = shards_by_device.size();
+  const std::vector<ShardId>& shards =
+      std::next(shards_by_device.begin(), static_cast<std::ptrdiff_t>(hint % count))->second;
+  return shards[hint / count % shards.size()];
 }
 
 bool ShardMap::is_redundant() const {
@@ -198,13 +242,14 @@ Error ShardMap::make_loss_error() const {
 std::vector<std::byte> ShardMap::encode() const {
   std::vector<std::byte> bytes;
   shard::append_value(bytes, MapHeader{kMapMagic, version, device_count, ranges.size(),
-                                       chains.size(), restore_count, geometry});
+                                       chains.size(), restore_count, geometry, marks});
   for (const StripedRange& range : ranges) shard::append_value(bytes, range);
   for (const ReplicaChain& chain : chains) {
     shard::append_value(
-        bytes, EncodedChain{chain.term, chain.head.replica, chain.tail.replica, chain.head.device,
-                            chain.tail.device, chain.is_tail_complete, chain.is_lost,
-                            chain.joiner.replica, chain.joiner.device, chain.replaces_head});
+        bytes,
+        EncodedChain{chain.term, chain.head.replica, chain.tail.replica, chain.head.device,
+                     chain.tail.device, chain.is_tail_complete, chain.is_lost, chain.joiner.replica,
+                     chain.joiner.device, chain.replaces_head, chain.has_lost_pages});
   }
   for (const auto& [address, state] : devices) {
     shard::append_value(bytes, EncodedDevice{state, static_cast<std::uint32_t>(address.size())});
@@ -228,6 +273,7 @@ Result<ShardMap> ShardMap::decode(Bytes bytes) {
   }
   ShardMap map{header.version, header.geometry, static_cast<std::uint32_t>(header.device_count)};
   map.restore_count = header.restore_count;
+  map.marks = header.marks;
   while (map.ranges.size() < header.range_count)
     map.ranges.push_back(reader.read_value<StripedRange>());
   while (map.chains.size() < header.shard_count) {
@@ -238,7 +284,8 @@ Result<ShardMap> ShardMap::decode(Bytes bytes) {
                           chain.is_tail_complete != 0,
                           chain.is_lost != 0,
                           {chain.joiner_device, chain.joiner_replica},
-                          chain.replaces_head != 0});
+                          chain.replaces_head != 0,
+                          chain.has_lost_pages != 0});
     if (!is_valid_chain(map.chains.back(), map.device_count))
       return make_map_error("an invalid chain");
   }
@@ -252,7 +299,7 @@ Result<ShardMap> ShardMap::decode(Bytes bytes) {
   if (!reader.is_complete() || checksum != hash_bytes(bytes.first(bytes.size() - kWordBytes)))
     return make_map_error("a wrong size or checksum");
   RACKPOOL_TRY(validate_geometry(map.geometry));
-  if (!has_valid_ranges(map)) return make_map_error("an invalid range");
+  if (!has_valid_ranges(map) || !has_valid_marks(map)) return make_map_error("an invalid range");
   return map;
 }
 

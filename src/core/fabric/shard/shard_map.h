@@ -15,28 +15,26 @@
 //    only after it has acknowledged the whole copy.
 // 7. The map names replicas, not devices. A restarted device has none of its earlier replica ids.
 // 8. A port becomes `revoking` in the root, then `revoked` in all other shards, then in the root.
-// 9. A move adds a third member, the joiner, which the member that stays feeds through a stream
-//    of its own. That member acknowledges nothing before the joiner, and the tail serves no read.
-//    A member has one stream for all its terms, so a shard has two complete copies throughout.
+// 9. A move adds a third member, the joiner, behind the tail, which then answers nothing before the
+//    joiner. A stream outlasts a term, so a shard has two complete copies throughout.
+// 10. A head with a complete tail omits the lines of the segments that SingleCopyMarks names, and
+//    zeroes them. So only their loss differs between the members, and it reads as zeros.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "core/base/simulation.h"
 #include "core/fabric/operations.h"
+#include "core/fabric/page_placement.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
 
 enum class DeviceId : std::uint32_t {};
-enum class ShardId : std::uint32_t {};
 // Random, and drawn anew for each ShardServer::add_replica.
 enum class ReplicaId : std::uint64_t { none };
 
-// It holds the ports, the records, and all control words outside the index and the segment tables.
-inline constexpr ShardId kRootShard{0};
 inline constexpr std::uint32_t kMaxShardCount = 1024;
 inline constexpr std::uint32_t kMaxDeviceCount = 64;
 inline constexpr std::size_t kMaxDeviceAddressBytes = 300;
@@ -72,6 +70,8 @@ struct ReplicaChain {
   // It exists during a move, and then replaces the head or else the tail.
   ChainMember joiner;
   bool replaces_head = false;
+  // Whether a complete tail has ever been lost, and with it the lines that have a single copy.
+  bool has_lost_pages = false;
 
   // Some of them may not exist.
   [[nodiscard]] std::array<ChainMember, 3> list_members() const { return {head, tail, joiner}; }
@@ -80,10 +80,6 @@ struct ReplicaChain {
            (replica == head.replica || replica == tail.replica || replica == joiner.replica);
   }
   [[nodiscard]] bool has_member_on(DeviceId device) const;
-  // Otherwise the head serves them.
-  [[nodiscard]] bool serves_reads_at_tail() const {
-    return is_tail_complete && (!joiner.exists() || RACKPOOL_MUTANT(read_tail_during_move));
-  }
   [[nodiscard]] bool is_redundant() const { return is_tail_complete && !is_lost; }
   // Whether `replica` has every change that a call has returned.
   [[nodiscard]] bool is_complete_member(ReplicaId replica) const {
@@ -130,6 +126,8 @@ struct ShardMap {
   std::uint64_t restore_count = 0;
   // By DeviceId, with `device_count` entries.
   std::vector<DeviceEntry> devices = std::vector<DeviceEntry>(device_count);
+  // They never change.
+  SingleCopyMarks marks;
 
   [[nodiscard]] std::uint32_t get_shard_count() const { return chains.size(); }
   [[nodiscard]] const ReplicaChain& get_chain(ShardId shard) const {

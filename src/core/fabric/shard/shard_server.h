@@ -38,6 +38,13 @@ class ReplicaMemory {
                                              std::uint64_t /*record_number*/) {
     return true;
   }
+  // Whether no segment has memory yet.
+  [[nodiscard]] virtual bool lacks_segments() const { return false; }
+  // These two are called like `record_progress`. A released range reads as zeros.
+  [[nodiscard]] virtual bool allocate_range(PoolRange /*range*/) { return true; }
+  virtual void release_range(PoolRange range) {
+    std::fill_n(get_address() + to_integer(range.offset), range.size, std::byte{});
+  }
   // Checked after each read.
   [[nodiscard]] virtual bool is_intact() const { return publisher.has_initial_reset_count(); }
   // Called every kTickInterval, and never during `record_progress`.

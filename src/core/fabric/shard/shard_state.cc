@@ -85,8 +85,14 @@ std::vector<std::byte> make_failure_response(const Error& error) {
   return response;
 }
 
-ShardState::ShardState(const ShardMap& map, ShardId shard, std::byte* memory)
-    : map_(map), shard_(shard), device_(memory, map.geometry), results_(map.geometry.port_count) {}
+ShardState::ShardState(const ShardMap& map, ShardId shard, ReplicaMemory& memory)
+    : map_(map),
+      shard_(shard),
+      device_(memory.get_address(), map.geometry),
+      segments_(map, shard, device_, memory),
+      results_(map.geometry.port_count) {
+  executor_.get_memory().set_segments(segments_);
+}
 
 bool ShardState::is_own_range(PoolOffset offset, std::uint64_t size) const {
   const ShardExtent extent = map_.find_extent(offset);
@@ -241,8 +247,10 @@ void ShardState::execute_operations(const Request& request, std::vector<std::byt
     WordOperation operation = request.get_entry<ShardOperation>(index).decode();
     chain.execute_operation(operation, [&](WordOperation& plain) {
       plain.result = kAllOnes;
-      is_own_range(plain.offset, kWordBytes) ? executor_.execute(issuer, plain)
-                                             : executor_.detach(issuer);
+      if (!is_own_range(plain.offset, kWordBytes)) return executor_.detach(issuer);
+      if (segments_.prepare_operation(plain)) return executor_.execute(issuer, plain);
+      // As if another node had claimed the segment.
+      plain.result = plain.operand;
     });
     append_value(response, operation.result);
   }
@@ -348,10 +356,16 @@ bool ShardState::add_copy_part() {
   std::size_t remaining_bytes = kCopyPartBytes;
   while (!copy_.ranges.empty() && remaining_bytes != 0) {
     PoolRange& range = copy_.ranges.back();
-    const std::size_t size = std::min(range.size, remaining_bytes);
-    add_nonzero_lines({range.offset, size});
+    std::size_t size = std::min(range.size, segments_.count_released_bytes(range.offset));
+    if (size == 0) {
+      // It ends with the segment, since a load from a released one would allocate its memory.
+      const std::uint64_t segment_bytes = map_.geometry.get_segment_bytes();
+      size = std::min(
+          {range.size, remaining_bytes, segment_bytes - to_integer(range.offset) % segment_bytes});
+      add_nonzero_lines({range.offset, size});
+      remaining_bytes -= size;
+    }
     range = {range.offset + size, range.size - size};
-    remaining_bytes -= size;
     if (range.size == 0) copy_.ranges.pop_back();
   }
   if (!copy_.ranges.empty()) return true;

@@ -47,12 +47,13 @@ using SilenceMeter = std::function<Duration(NodeId)>;
 class ShardState {
  public:
   // Only the geometry and the ranges of `map` are used. It and `memory` must outlive the state.
-  ShardState(const ShardMap& map, ShardId shard, std::byte* memory);
+  ShardState(const ShardMap& map, ShardId shard, ReplicaMemory& memory);
 
   // Writes the response to `output`, which has `request.response_bytes`, and returns its size.
   [[nodiscard]] std::size_t serve_read(const Request& request, MutableBytes output) const;
   [[nodiscard]] bool has_revoked(Incarnation incarnation) const;
 
+  [[nodiscard]] SegmentMemory& get_segments() { return segments_; }
   // The functions for a head add their changes to this record.
   [[nodiscard]] RecordBuilder& get_record() { return executor_.get_memory().get_record(); }
   // Returns the response to a request that is no read.
@@ -101,6 +102,7 @@ class ShardState {
   const ShardMap& map_;
   ShardId shard_;
   Device device_;
+  SegmentMemory segments_;
   Executor<RecordingMemory> executor_{device_};
   ResultTable results_;
   CopyPosition copy_;

@@ -35,6 +35,9 @@ class ShardedLink : public Link {
   void detach() override { client_.close(); }
 
   [[nodiscard]] bool has_shards() const override { return true; }
+  [[nodiscard]] std::shared_ptr<const ShardMap> get_shard_map() const override {
+    return client_.get_maps().get_map();
+  }
   [[nodiscard]] const Error* get_shard_loss() const override { return loss_.load(); }
   [[nodiscard]] bool has_network_latency() const override { return true; }
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {

@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
+#include "core/heap/segment_state.h"
 #include "core/pool/creation/initial_words.h"
 
 namespace rackpool {
@@ -43,7 +44,9 @@ ShardMap plan_shards(const Layout& layout, std::uint32_t device_count) {
                                            kLineBytes, kMaxIndexStripeBytes)),
                      make_range(layout.data_begin, layout.get_data_bytes(),
                                 kSegmentsPerStripe * geometry.get_segment_bytes())},
-          .chains = std::vector<ReplicaChain>(1 + shard_count)};
+          .chains = std::vector<ReplicaChain>(1 + shard_count),
+          .marks = {layout.segment_words + offsetof(SegmentWords, auxiliary), sizeof(SegmentWords),
+                    kPageLabel}};
 }
 
 Result<ShardMap> create_shard_map(const PoolOptions& options, std::uint32_t device_count) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/base/duration_histogram.h"
+#include "core/base/placement_hint.h"
 #include "core/base/runtime.h"
 #include "rackpool/node.h"
 #include "services/image/format/file_tree.h"
@@ -45,6 +46,8 @@ struct StoreOptions {
   std::uint64_t protected_quota_bytes = 0;
   // Uncompressed bytes between checkpoints, which is the unit of a refetch.
   std::uint64_t checkpoint_interval_bytes = 8 << 20;
+  // How many copies of a layer's pages a pool of several devices keeps: 1 or 2.
+  std::uint32_t page_copy_count = 1;
   // Whether idle cores inflate a gzip layer ahead of its stream. With fewer than 8 cores the
   // doubled work gains nothing. See journal/decisions/parallel-inflate.md.
   bool inflate_in_parallel = std::thread::hardware_concurrency() >= 8;
@@ -58,6 +61,12 @@ struct StoreOptions {
   std::function<bool(const Digest&)> is_layer_mapped;
   // Times the expiry of leases. It must outlive the store.
   Clock* clock = &get_system_clock();
+
+  // A span is fetched again as a whole, so its pages share a device.
+  [[nodiscard]] PlacementHint make_placement_hint(std::uint64_t layer_hash,
+                                                  std::optional<std::size_t> span) const {
+    return span && page_copy_count == 1 ? PlacementHint(layer_hash / 2 + *span) : std::nullopt;
+  }
 };
 
 enum class LayerState {

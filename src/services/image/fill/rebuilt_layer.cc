@@ -123,7 +123,7 @@ Result<OpenLayer> load_rebuilt_stream(Context& context, const ImageRecord& recor
       {.blob = {layer.diff_id, index_table.summary.stream_bytes},
        .stream_blob = stream_layer,
        .store_page =
-           [&](const Digest& digest, Bytes page) {
+           [&](const Digest& digest, Bytes page, SpanIndex) {
              return context.pool.insert_page(make_content_key(digest), page).map([](bool) {});
            },
        .table_descriptor = file.get(),

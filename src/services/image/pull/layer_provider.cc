@@ -4,6 +4,7 @@
 
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
+#include "core/base/hash.h"
 #include "core/base/units.h"
 #include "services/image/pull/start_queue.h"
 #include "services/image/pull/tree_provider.h"
@@ -373,9 +374,10 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
     };
     return stream_blob(layer, count_bytes, *selection, stop_token);
   };
-  const auto store_and_report = [&](const Digest& digest, Bytes page) {
+  const std::uint64_t layer_hash = hash_text(layer.blob.digest.to_string(), 0);
+  const auto store_and_report = [&](const Digest& digest, Bytes page, SpanIndex span) {
     permits.report_progress();
-    return store_page(digest, page);
+    return store_page(digest, page, context_.options.make_placement_hint(layer_hash, span));
   };
   // The limit on listings follows the bytes that have arrived, because a manifest can claim any
   // sizes. That on page records cannot: a tiny layer with a large hole may load before the others.
@@ -447,9 +449,9 @@ Status LayerProvider::stream_blob(const ImageLayer& layer, const registry::BlobS
                                 " does not serve this layer: ", status.error().describe()));
 }
 
-Status LayerProvider::store_page(const Digest& digest, Bytes page) {
+Status LayerProvider::store_page(const Digest& digest, Bytes page, PlacementHint hint) {
   RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));
-  RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(make_content_key(digest), page));
+  RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(make_content_key(digest), page, hint));
   uncached_page_count_ += is_stored ? 0 : 1;
   context_.uncached_page_count += is_stored ? 0 : 1;
   sample_pages(std::array{PageRecord{digest, static_cast<std::uint32_t>(page.size())}});

@@ -113,7 +113,7 @@ class LayerProvider {
   [[nodiscard]] Status stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
                                    registry::EndpointSelection& selection,
                                    const std::stop_token& stop_token);
-  [[nodiscard]] Status store_page(const Digest& digest, Bytes page);
+  [[nodiscard]] Status store_page(const Digest& digest, Bytes page, PlacementHint hint);
   // Protects a sample of `pages` for the rest of a load for a start.
   void sample_pages(std::span<const PageRecord> pages);
   void sample_cached_layers();

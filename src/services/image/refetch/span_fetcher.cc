@@ -199,7 +199,10 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
     is_insert_pending_[page_index] = outcome == InsertOutcome::degraded;
     if (!spill_page(page_index, page)) page_buffer_.add_page(get_pages()[page_index].digest, page);
   };
-  PageInserter inserter(context_.pool);
+  const bool is_one_span = layer_.table.summary.compression == Compression::zstd;
+  PageInserter inserter(context_.pool, context_.options.make_placement_hint(
+                                           get_table_checksum(),
+                                           is_one_span ? std::nullopt : std::optional(span_index)));
   const auto store_page = [&](std::uint32_t page_index, Bytes page) -> Status {
     const Digest& digest = get_pages()[page_index].digest;
     is_spilling = is_spilling && spill_page(page_index, page);

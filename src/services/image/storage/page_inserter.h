@@ -10,7 +10,7 @@ namespace rackpool::image {
 // Not thread-safe.
 class PageInserter {
  public:
-  explicit PageInserter(PoolAccess& pool) : pool_(pool) {}
+  explicit PageInserter(PoolAccess& pool, PlacementHint hint = {}) : pool_(pool), hint_(hint) {}
 
   // Copies `name` and `page`. The page is in the shared namespace. If the pool refuses it, another
   // thread passes it to `on_refusal`, which is optional.
@@ -19,7 +19,7 @@ class PageInserter {
     pending_.push_back(workers_.submit_task([this, name = std::string(name),
                                              bytes = std::vector(page.begin(), page.end()),
                                              on_refusal = std::move(on_refusal)] {
-      auto outcome = pool_.try_insert_page(make_shared_key(name), bytes);
+      auto outcome = pool_.try_insert_page(make_shared_key(name), bytes, hint_);
       if (outcome && *outcome != InsertOutcome::stored && on_refusal) on_refusal(bytes, *outcome);
       return outcome;
     }));
@@ -43,6 +43,7 @@ class PageInserter {
   }
 
   PoolAccess& pool_;
+  const PlacementHint hint_;
   std::deque<std::future<Result<InsertOutcome>>> pending_;
   std::uint64_t uncached_count_ = 0;
   WorkerPool workers_{kThreadCount};

@@ -5,6 +5,7 @@
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "core/base/waiting.h"
+#include "core/page_cache/page_batch.h"
 #include "core/page_cache/single_flight.h"
 
 namespace rackpool::image {
@@ -179,17 +180,17 @@ Result<std::vector<bool>> PoolAccess::find_resident_pages(std::span<const PageRe
   return is_resident;
 }
 
-Result<InsertOutcome> PoolAccess::try_insert_page(Key key, Bytes page) {
+Result<InsertOutcome> PoolAccess::try_insert_page(Key key, Bytes page, PlacementHint hint) {
   const Result<bool> has_run = run_unless_degraded([&](Session& session) {
-    return page_cache::insert_page(session, key, page).map([](bool) {});
+    return page_cache::insert_page(session, key, page, hint).map([](bool) {});
   });
   if (has_error(has_run, ErrorCode::full)) return InsertOutcome::pool_full;
   RACKPOOL_TRY(has_run);
   return *has_run ? InsertOutcome::stored : InsertOutcome::degraded;
 }
 
-Result<bool> PoolAccess::insert_page(Key key, Bytes page) {
-  RACKPOOL_ASSIGN(outcome, try_insert_page(key, page));
+Result<bool> PoolAccess::insert_page(Key key, Bytes page, PlacementHint hint) {
+  RACKPOOL_ASSIGN(outcome, try_insert_page(key, page, hint));
   return outcome == InsertOutcome::stored;
 }
 

@@ -14,6 +14,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "core/base/placement_hint.h"
 #include "core/base/runtime.h"
 #include "core/page_cache/link_watchdog.h"
 #include "core/page_cache/pool_properties.h"
@@ -96,9 +97,9 @@ class PoolAccess {
   // Fills `output` from `offset` and returns true, unless the page is absent. For polling: it
   // counts as neither a hit nor a miss.
   [[nodiscard]] Result<bool> probe_page(Key key, std::size_t offset, MutableBytes output);
-  [[nodiscard]] Result<InsertOutcome> try_insert_page(Key key, Bytes page);
+  [[nodiscard]] Result<InsertOutcome> try_insert_page(Key key, Bytes page, PlacementHint hint = {});
   // Returns false if the pool is full.
-  [[nodiscard]] Result<bool> insert_page(Key key, Bytes page);
+  [[nodiscard]] Result<bool> insert_page(Key key, Bytes page, PlacementHint hint = {});
   // Returns false if the pool is full. For a key whose page may be obsolete.
   [[nodiscard]] Result<bool> replace_page(Key key, Bytes page);
 

@@ -119,7 +119,9 @@ class LayerLoader {
       : request_(request),
         workers_(workers),
         writer_(request.table_descriptor),
-        cutter_(workers, request.store_page, [this] { return check_memory(); }) {}
+        cutter_(
+            workers, request.store_page, [this] { return check_memory(); },
+            std::bind_front(&LayerLoader::find_span, this)) {}
 
   Status load() {
     RACKPOOL_TRY(blob_hash_.start());
@@ -243,10 +245,21 @@ class LayerLoader {
             .on_output = [this](const Block& block) { return push_output(block); },
             .on_checkpoint =
                 [this](const CheckpointRecord& checkpoint, Bytes window) {
+                  std::unique_lock lock(mutex_);
                   checkpoints_.push_back(checkpoint);
+                  lock.unlock();
                   return writer_.append_records(LayerSection::windows, window);
                 },
             .checkpoint_interval_bytes = request_.checkpoint_interval_bytes};
+  }
+
+  // A zstd layer usually is one frame, and so one span.
+  SpanIndex find_span(std::uint64_t stream_offset) {
+    if (summary_.compression == Compression::zstd) return std::nullopt;
+    const std::lock_guard lock(mutex_);
+    return std::ranges::upper_bound(checkpoints_, stream_offset, {},
+                                    &CheckpointRecord::stream_offset) -
+           checkpoints_.begin();
   }
 
   Status push_output(const Block& block) {
@@ -313,7 +326,7 @@ class LayerLoader {
   // Of the download stage.
   SpeculationRate speculation_rate_;
   // The download stage writes `compression` and `blob_bytes`. The decompression stage writes
-  // `stream_bytes`, `checkpoints_` and the windows.
+  // `stream_bytes`, the windows and, under `mutex_`, `checkpoints_`.
   LayerSummary summary_;
   std::vector<CheckpointRecord> checkpoints_;
   std::unique_ptr<Decoder> decoder_;

@@ -29,10 +29,12 @@ const Digest& get_zero_page_digest() {
 
 }  // namespace
 
-PageCutter::PageCutter(WorkerPool& workers, PageSink sink, std::function<Status()> check_memory)
+PageCutter::PageCutter(WorkerPool& workers, PageSink sink, std::function<Status()> check_memory,
+                       std::function<SpanIndex(std::uint64_t)> find_span)
     : workers_(workers),
       sink_(std::move(sink)),
       check_memory_(std::move(check_memory)),
+      find_span_(std::move(find_span)),
       buffers_(kBatchBytes),
       pack_bytes_(kPageBytes),
       batch_(buffers_.allocate_block()) {}
@@ -86,7 +88,9 @@ Status PageCutter::append_bytes(const std::byte* data, std::uint64_t size,
   const bool is_packed = file_size_ <= kMaxPackedFileBytes;
   OpenPage& page = is_packed ? pack_ : page_;
   for (std::uint64_t offset = 0; offset < size;) {
-    if (page.size == 0) page.index = add_page_record();
+    if (page.size == 0)
+      page = {add_page_record(), 0,
+              data != nullptr ? find_span_(stream_offset + offset) : std::nullopt};
     const std::uint64_t length = std::min<std::uint64_t>(size - offset, kPageBytes - page.size);
     // A hole costs one record for each page, since the page of zeros is stored only once.
     if (data == nullptr && length == kPageBytes && std::exchange(has_zero_page_, true)) {
@@ -131,7 +135,7 @@ Status PageCutter::close_pack() {
 Status PageCutter::close_page(OpenPage& page) {
   if (page.size == 0) return {};
   pages_[page.index].size = page.size;
-  batch_pages_.push_back(&pages_[page.index]);
+  batch_pages_.emplace_back(&pages_[page.index], page.span);
   batch_.size += std::exchange(page.size, 0);
   return batch_.size + kPageBytes > kBatchBytes ? submit_batch() : Status{};
 }
@@ -143,12 +147,12 @@ Status PageCutter::submit_batch() {
     const Block owned_batch = std::move(batch);
     Bytes remaining = owned_batch.get_bytes();
     registry::Hasher hasher;
-    for (PageRecord* record : records) {
+    for (const auto& [record, span] : records) {
       const Bytes page = remaining.first(record->size);
       remaining = remaining.subspan(record->size);
       hasher.update(page);
       record->digest = hasher.finish();
-      RACKPOOL_TRY(sink_(record->digest, page));
+      RACKPOOL_TRY(sink_(record->digest, page, span));
     }
     return {};
   };

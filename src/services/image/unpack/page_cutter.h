@@ -11,15 +11,18 @@
 
 namespace rackpool::image {
 
+// Nullopt if a refetch may need the whole layer.
+using SpanIndex = std::optional<std::size_t>;
 // Called on several threads at once.
-using PageSink = std::function<Status(const Digest& digest, Bytes page)>;
+using PageSink = std::function<Status(const Digest& digest, Bytes page, SpanIndex span)>;
 
 // The pages and their order depend only on the uncompressed stream. Not thread-safe.
 class PageCutter {
  public:
   // A hole adds page records but consumes no input, so it calls `check_memory`, whose error ends
   // it.
-  PageCutter(WorkerPool& workers, PageSink sink, std::function<Status()> check_memory);
+  PageCutter(WorkerPool& workers, PageSink sink, std::function<Status()> check_memory,
+             std::function<SpanIndex(std::uint64_t stream_offset)> find_span);
   ~PageCutter();
 
   // Starts a file of `inode.size` bytes, at least 1, whose data starts at `stream_offset`. Sets
@@ -45,6 +48,7 @@ class PageCutter {
   struct OpenPage {
     std::uint32_t index = 0;
     std::uint32_t size = 0;
+    SpanIndex span;
   };
 
   [[nodiscard]] std::uint32_t add_page_record();
@@ -61,6 +65,7 @@ class PageCutter {
   WorkerPool& workers_;
   const PageSink sink_;
   const std::function<Status()> check_memory_;
+  const std::function<SpanIndex(std::uint64_t)> find_span_;
   BufferPool buffers_;
   // Workers write the digests through pointers, which a deque keeps valid.
   std::deque<PageRecord> pages_;
@@ -77,7 +82,7 @@ class PageCutter {
   std::uint64_t pack_stream_offset_ = 0;
 
   Block batch_;
-  std::vector<PageRecord*> batch_pages_;
+  std::vector<std::pair<PageRecord*, SpanIndex>> batch_pages_;
   std::deque<std::future<Status>> pending_batches_;
 };
 
