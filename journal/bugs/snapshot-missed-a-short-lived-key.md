@@ -13,8 +13,8 @@ An atomic publish of checks could not serve as that fallback, since it is limite
 **Cost.** One addition for each erase: in the request of its compare-exchange on one device, and in a round trip of its own on several.
 A snapshot with an absent key loads the stripes after each pass.
 
-**`WATCH` keeps this as a limit.** `EXEC` checks that the key is absent at its commit, so all that the transaction has read is current at that
-instant, and it is serializable. etcd's comparison with revision 0 has the same meaning. Each way to abort as Redis does costs more than it gives:
+**`WATCH` still has this defect (G1).** `EXEC` only checks that the key is absent at its commit, so it can overwrite an update that a
+short-lived lock key guarded. Finer or per-tenant erase counters and a registration of watches are untried. These options were rejected:
 
 | Option | Why not |
 |---|---|
