@@ -9,6 +9,8 @@ namespace {
 // Tickets never wrap: a key stops being sampled after this many writes.
 constexpr std::uint32_t kMaxTicket = UINT32_MAX - (1 << 20);
 
+constexpr std::uint32_t get_ticket(std::uint32_t sequence) { return sequence | 1; }
+
 }  // namespace
 
 KeyChecker::KeyChecker(const Tenant& tenant, std::uint32_t writer_count)
@@ -49,8 +51,7 @@ void KeyChecker::begin_updates(std::span<const std::uint64_t> ranks,
 }
 
 void KeyChecker::end_update(std::uint64_t rank, WriteId write_id) {
-  if (!is_sampled(rank) || write_id.sequence % 2 == 0 || get_sample(rank).floor >= kMaxTicket)
-    return;
+  if (!is_sampled(rank) || get_sample(rank).floor >= kMaxTicket) return;
   Sample& sample = get_sample(rank);
   completions_[write_id.writer * kSampleCount + get_sample_index(rank)] =
       Completion{write_id.sequence, sample.get_horizon()};
@@ -78,10 +79,10 @@ bool KeyChecker::is_stale(std::uint64_t rank, std::uint32_t floor, Bytes value) 
   const std::size_t index = write_id.writer * kSampleCount + get_sample_index(rank);
   if (index >= completions_.size()) return true;
   const Completion latest = completions_[index];
-  if (latest.ticket < write_id.sequence) return false;
+  if (latest.sequence < write_id.sequence) return false;
   // A later batch of the same writer began after this write had returned.
-  if (latest.ticket != (write_id.sequence | 1)) return latest.ticket <= floor;
-  return latest.horizon <= floor || latest.ticket == floor;
+  if (latest.sequence > get_ticket(write_id.sequence)) return latest.sequence <= get_ticket(floor);
+  return latest.horizon <= get_ticket(floor) || latest.sequence == floor;
 }
 
 Verdict KeyChecker::check_absence(std::uint64_t rank, std::uint32_t floor) const {
@@ -89,7 +90,8 @@ Verdict KeyChecker::check_absence(std::uint64_t rank, std::uint32_t floor) const
   if (floor == 0) return Verdict::correct;
   // In this order, because end_erase raises the horizon before it decrements the count.
   const Sample& sample = get_sample(rank);
-  const bool may_be_erased = sample.active_erase_count != 0 || sample.erase_horizon > floor;
+  const bool may_be_erased =
+      sample.active_erase_count != 0 || sample.erase_horizon > get_ticket(floor);
   return may_be_erased ? Verdict::correct : Verdict::missing_value;
 }
 

@@ -11,7 +11,7 @@
 //
 // Tickets are odd. The writes of one key in a batch share a ticket. All but the last of them have
 // the even number below it as their sequence number, and are also stale if the floor is that
-// ticket.
+// ticket. If the last one is refused, the floor is that even number.
 //
 // A write that is in flight, or whose process was killed, has no horizon and is never stale. No
 // step waits, so a paused node neither blocks nor weakens the check of any other write.
@@ -42,7 +42,7 @@ class KeyChecker {
   // The same for a batch, in which writes of one key take effect in order. Stores each write's
   // sequence number.
   void begin_updates(std::span<const std::uint64_t> ranks, std::span<std::uint32_t> sequences);
-  // Only for an update that succeeded, and after its whole batch has returned.
+  // Only for an update that succeeded, and after its whole batch has returned, in batch order.
   void end_update(std::uint64_t rank, WriteId write_id);
   [[nodiscard]] std::uint32_t begin_erase(std::uint64_t rank);
   // `is_confirmed`: the erase returned success or not_found.
@@ -82,7 +82,7 @@ class KeyChecker {
   };
   // A writer's latest successful update of one key.
   struct alignas(8) Completion {
-    std::uint32_t ticket;
+    std::uint32_t sequence;
     std::uint32_t horizon;
   };
 

@@ -88,6 +88,8 @@ TEST_F(ControllerTest, CutDeviceExcludesNobody) {
   rack.run_for(Controller::kRepairDelay - 100ms);
   EXPECT_EQ(rack.get_stored_map().version, version);
   EXPECT_EQ(count_members(rack.get_stored_map())[3], 0);
+  // Rebalancing starts now, and each step keeps two copies.
+  EXPECT_EQ(rack.run_until([&] { return !rack.get_stored_map().is_redundant(); }, 3100ms), kNever);
 }
 
 TEST_F(ControllerTest, OneFailedLinkExcludesOneOfItsEnds) {

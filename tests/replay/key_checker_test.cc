@@ -72,6 +72,20 @@ TEST_F(KeyCheckerTest, OnlyTheLastWriteOfABatchOutlivesIt) {
   EXPECT_EQ(check_write(last), Verdict::stale_value);
 }
 
+TEST_F(KeyCheckerTest, EarlierWriteOfABatchRaisesTheFloorIfTheLastIsRefused) {
+  const WriteId overwritten = complete_update(1);
+  checker_.end_erase(0, checker_.begin_erase(0), true);
+  std::array<std::uint32_t, 2> sequences{};
+  checker_.begin_updates(std::array<std::uint64_t, 2>{0, 0}, sequences);
+  const WriteId successful{0, sequences[0]};
+  checker_.end_update(0, successful);
+  EXPECT_EQ(check_write(overwritten), Verdict::stale_value);
+  EXPECT_EQ(check_absence(0), Verdict::missing_value);
+  EXPECT_EQ(check_write(successful), Verdict::correct);
+  complete_update(1);
+  EXPECT_EQ(check_write(successful), Verdict::stale_value);
+}
+
 TEST_F(KeyCheckerTest, EachWriteOfABatchMayFollowAConcurrentWrite) {
   std::array<std::uint32_t, 2> sequences{};
   checker_.begin_updates(std::array<std::uint64_t, 2>{0, 0}, sequences);

@@ -45,6 +45,11 @@ if(RACKPOOL_SANITIZER)
   set(device_options --seed-count 30)
 endif()
 add_simulator_test(seeds.devices --features devices ${device_options})
+# Damage excuses `corrupt` results and the Inspector's problems.
+if(NOT RACKPOOL_SANITIZER)
+  add_simulator_test(seeds.undamaged_devices --features devices no_damage --first-seed 400
+                     --seed-count 100)
+endif()
 add_divided_simulator_test(regression_seeds 6
                            --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
 add_simulator_test(seeds.mapped_devices --features mapped_devices ${device_options})

@@ -162,12 +162,14 @@ def test_generated_workload_is_reproducible_and_replays(tmp_path, name):
 
 
 @pytest.mark.deadline
-def test_failed_device_fences_no_node(tmp_path):
+@pytest.mark.parametrize("batch_size", ["1", "64"])
+def test_failed_device_fences_no_node(tmp_path, batch_size):
     load = make_load(2, 2500, lookups_per_s=2000, updates_per_s=200, erases_per_s=20)
     report = run_replay(tmp_path, [
         make_rack_record(2, 2500, 128 * MIB), *IMAGE, load, make_start(0, 0),
         {"type": "fault", "at_ms": 500, "device": 0, "kind": "erase"}, make_start(600, 1),
-        {"type": "fault", "at_ms": 1500, "device": 0, "kind": "restart"}], "--devices", "3")
+        {"type": "fault", "at_ms": 1500, "device": 0, "kind": "restart"}],
+        "--devices", "3", "--update-batch-size", batch_size)
     assert report["starts"]["completed"] == 2
     assert str(tmp_path) not in Path("/proc/mounts").read_text()
 

@@ -70,10 +70,12 @@ def test_only_the_core_can_reach_pool_memory():
                  "core/fabric/transport/native/device_alias.h",
                  "core/page_cache/page_pins.h", "core/page_cache/alias_flusher.h",
                  "core/pool/stored_pool.h", "core/pool/attached_nodes.h",
-                 "core/pool/conversion_source.h",
                  "core/node/node_ids.h", "core/node/pool_resize.h",
                  "core/node/scan_amender.h", "core/node/tenant_quotas.h",
                  "core/fabric/transport/tcp/byte_queue.h"}
+    # This header exposes the raw bytes of a stopped pool.
+    conversion_include = (Path("src/tools/rack/pool_conversion.cc"),
+                          "core/pool/conversion_source.h")
     layers = read_layers()
     # The pool process, the devices and the fencing of hosts are the other end of the fabric.
     clients = set(layers[layers.index("core/c_api"):]) - {
@@ -83,7 +85,7 @@ def test_only_the_core_can_reach_pool_memory():
         for directory in [*(SOURCE / layer for layer in sorted(clients)), ROOT / "qualification"]
         for path, header in list_includes(directory)
         if header.startswith("core/") and get_layer(header) != "core/base"
-        and header not in permitted
+        and header not in permitted and (path, header) != conversion_include
     ]
     assert violations == []
 

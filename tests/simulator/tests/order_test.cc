@@ -159,11 +159,7 @@ Status write_around_condition(Session& session, const Features& features, std::s
                               std::uint64_t) {
   if (node_index == 1) {
     Write erase{.key = kKeys[0], .kind = Write::Kind::erase};
-    RACKPOOL_TRY(session.put_atomic({&erase, 1}));
-    // The next erase would otherwise remove a wrong value before the other node reads it.
-    Counters counters;
-    for (int count = 0; count < 3; ++count) RACKPOOL_TRY(counters.load_values(session, features));
-    return {};
+    return session.put_atomic({&erase, 1});
   }
   constexpr std::array<std::uint64_t, 3> kNumbers{1, 2, 3};
   std::array<Write, 3> writes{{{kKeys[0], get_bytes(kNumbers[0])},
@@ -175,6 +171,16 @@ Status write_around_condition(Session& session, const Features& features, std::s
   RACKPOOL_TRY(counters.load_values(session, features));
   if (counters.numbers[0] == 0 || counters.numbers[0] == kNumbers[2]) return {};
   return make_error(ErrorCode::corrupt, "an impossible state");
+}
+
+// The reads keep node 1's next erase from removing a wrong value before node 0 has read it.
+Status write_around_condition_with_reads(Session& session, const Features& features,
+                                         std::size_t node_index, std::uint64_t round) {
+  RACKPOOL_TRY(write_around_condition(session, features, node_index, round));
+  Counters counters;
+  for (int count = 0; node_index == 1 && count < 3; ++count)
+    RACKPOOL_TRY(counters.load_values(session, features));
+  return {};
 }
 
 const auto kViolation = testing::EndsWith("an impossible state");
@@ -197,9 +203,10 @@ TEST(OrderTest, WritesStayInOrderAcrossShards) {
 
 TEST(OrderTest, BatchAppliesWritesOfOneKeyInOrderAroundAConditionalWrite) {
   const Checker accept_any_state = [](const Counters&) { return true; };
-  EXPECT_THAT(list_violations({}, write_around_condition, accept_any_state), testing::IsEmpty());
+  for (const Writer writer : {write_around_condition, write_around_condition_with_reads})
+    EXPECT_THAT(list_violations({}, writer, accept_any_state), testing::IsEmpty());
   EXPECT_THAT(list_violations({.mutant = "supersede_across_conditional_write"},
-                              write_around_condition, accept_any_state),
+                              write_around_condition_with_reads, accept_any_state),
               testing::Contains(testing::HasSubstr("an impossible state")));
 }
 
