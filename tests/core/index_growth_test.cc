@@ -1,6 +1,7 @@
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/node/access.h"
 #include "core/node/member.h"
+#include "core/node/pool_resize.h"
 #include "core/pool/stored_pool.h"
 #include "core/rack_fixture.h"
 #include "rackpool/page_cache.h"
@@ -102,7 +103,10 @@ TEST_F(IndexGrowthTest, ARefusalNamesTheSizesAndChangesNothing) {
   Session session = get_or_throw(node.open_session());
   EXPECT_THAT(session.grow_index(999),
               FailsWith(ErrorCode::invalid_argument, "is 999, but must be from 1000"));
-  EXPECT_THAT(session.grow_index(UINT64_MAX), FailsWith(ErrorCode::invalid_argument));
+  for (const std::uint64_t capacity : {kMaxIndexCapacity + 1, UINT64_MAX}) {
+    EXPECT_THAT(session.grow_index(capacity),
+                FailsWith(ErrorCode::full, "has 1000 and can grow to at most 34359738368"));
+  }
   EXPECT_THAT(session.grow_index(4 << 20),
               FailsWith(ErrorCode::full, "from 1000 to 4194304 needs 64"));
   {
@@ -112,6 +116,57 @@ TEST_F(IndexGrowthTest, ARefusalNamesTheSizesAndChangesNothing) {
   EXPECT_THAT(session.grow_index(1000), IsOk());
   EXPECT_EQ(get_capacity(), 1000);
   expect_all_free();
+}
+
+TEST_F(IndexGrowthTest, ATenantKeepsItsByteQuota) {
+  create_rack({.index_capacity = 1000, .tenant_quota_percent = 25});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const std::string value = make_value(0, 60'000);
+  for (std::size_t index = 0; index < 220; ++index) {
+    if (index == 200) {
+      ASSERT_THAT(session.grow_index(2'000'000), IsOk());
+    }
+    ASSERT_THAT(session.put({"a", make_name(index)}, to_bytes(value)), IsOk());
+  }
+}
+
+TEST_F(IndexGrowthTest, ALevelLeavesHeadroomOrNamesASufficientPoolSize) {
+  create_rack({.index_capacity = 1000});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const std::string value = make_value(0, 60'000);
+  for (std::size_t index = 0; index < 600; ++index)
+    ASSERT_THAT(session.put({"a", make_name(index)}, to_bytes(value)), IsOk());
+  // 35 MiB of values and a level of 22 MiB fit the pool of 64 MiB, but without headroom.
+  constexpr std::uint64_t kCapacity = 22 << 16;
+  const Status status = session.grow_index(kCapacity);
+  ASSERT_THAT(status, FailsWith(ErrorCode::full, "it needs a pool size of "));
+  EXPECT_EQ(get_capacity(), 1000);
+  const std::string& message = status.error().message;
+  ASSERT_THAT(grow_pool_bytes(session, std::stoull(message.substr(message.rfind(' '))) * kMebibyte),
+              IsOk());
+  EXPECT_THAT(session.grow_index(kCapacity), IsOk());
+}
+
+TEST_F(IndexGrowthTest, ARestoreCountsTheValuesOfLevelsWithoutADirectory) {
+  create_rack({.index_capacity = 200});
+  Node node = join_node(0);
+  {
+    Session session = get_or_throw(node.open_session());
+    ASSERT_THAT(session.grow_index(4000), IsOk());
+    put_keys(session, 0, 2000);
+  }
+  const auto directories = detail::Access::get_member(node)->layout.level_directories;
+  node.leave();
+  for (const PoolOffset directory : directories) zero_word(directory);
+  const Status status = restore_pool(directory_ / "pool");
+  const Node restored_node = join_node(1);
+  const std::uint64_t lost_count = 2000 - get_or_throw(open_inspector().check()).value_count;
+  EXPECT_GT(lost_count, 1000);
+  EXPECT_THAT(status, FailsWith(ErrorCode::corrupt,
+                                "lost at least " + std::to_string(lost_count) + " values"));
+  expect_consistent();
 }
 
 TEST_F(IndexGrowthTest, AnExceptionFromTheProgressCallbackFreesTheSegments) {

@@ -116,6 +116,7 @@ def test_refused_request_changes_nothing(make_rack):
     rack = make_rack(1, "32MiB", index_capacity=CAPACITY)
     rack.expect_error(EXIT_USAGE, "is 199, but must be from 200", "resize", index_capacity=199)
     rack.expect_error(EXIT_FULL, "from 200 to 4000000 needs 6", "resize", index_capacity=4_000_000)
+    rack.expect_error(EXIT_FULL, "at most 34359738368", "resize", index_capacity=2**35 + 1)
     assert get_capacity(rack) == CAPACITY
     rack.run_command("resize", index_capacity=4_000_000, pool_size="256MiB")
     assert get_capacity(rack) == 4_000_000

@@ -2,6 +2,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
+#include "core/layout/cleaning_reserve.h"
 #include "core/node/member.h"
 
 namespace rackpool {
@@ -21,6 +22,62 @@ Epoch get_period_end(Epoch epoch) {
   return std::max(
       epoch, Epoch{to_integer(epoch) / kPeriodEpochCount * kPeriodEpochCount} + kPeriodEpochCount);
 }
+
+// The segments that a new level must leave to values. Cleaning slows down as the spare segments run
+// out, so a third of the values' size stays spare, and at least an eighth of the pool.
+class SpaceBudget {
+ public:
+  SpaceBudget(const Layout& layout, const SpaceEstimate& estimate, std::uint64_t added_count)
+      : total_count_(static_cast<std::int64_t>(layout.get_segment_count())) {
+    const auto segment_bytes = static_cast<double>(layout.geometry.get_segment_bytes());
+    // Each node reuses tails of up to one segment. Any further tails count as used.
+    const double tail_count =
+        std::max(0.0, estimate.estimate_tail_bytes() / segment_bytes - layout.get_node_count());
+    // An open segment may be full of values that are not sealed yet.
+    double unsealed_count = 0;
+    for (const SegmentState& state : estimate.get_sample()) {
+      if (state.permission.is_writable && state.get_kind() == ObjectKind::value)
+        unsealed_count += 1 - static_cast<double>(state.permission.sealed_bytes) / segment_bytes;
+    }
+    unsealed_count *=
+        static_cast<double>(total_count_) / static_cast<double>(estimate.get_sample().size());
+    const auto unused_count = static_cast<std::int64_t>(
+        static_cast<double>(estimate.estimate_bytes_for_values()) / segment_bytes - tail_count -
+        unsealed_count);
+    used_count_ = total_count_ - count_reserve(total_count_) - unused_count;
+    value_count_ =
+        used_count_ - static_cast<std::int64_t>(estimate.estimate_pinned_segment_count() +
+                                                layout.levels->get_segment_count());
+    total_count_ += static_cast<std::int64_t>(added_count);
+  }
+
+  [[nodiscard]] std::uint64_t count_available_segments() const {
+    return std::max<std::int64_t>(count_surplus(total_count_), 0);
+  }
+  // Returns a size of the pool, in segments, in which `level_segment_count` are available.
+  [[nodiscard]] std::uint64_t count_pool_segments(std::uint64_t level_segment_count) const {
+    // The estimate varies with its sample.
+    const auto needed_count = static_cast<std::int64_t>(level_segment_count) + total_count_ / 16;
+    std::int64_t count = total_count_;
+    while (count_surplus(count) < needed_count) count += needed_count - count_surplus(count);
+    return count;
+  }
+
+ private:
+  static std::int64_t count_reserve(std::int64_t total_count) {
+    return static_cast<std::int64_t>(count_reserved_segments(total_count));
+  }
+  [[nodiscard]] std::int64_t count_surplus(std::int64_t total_count) const {
+    return total_count - used_count_ - count_reserve(total_count) -
+           std::max<std::int64_t>(
+               {1, value_count_ / 3, total_count / 8 - count_reserve(total_count)});
+  }
+
+  std::int64_t total_count_;
+  // By values, pins and levels.
+  std::int64_t used_count_ = 0;
+  std::int64_t value_count_ = 0;
+};
 
 // One call of `grow_index`, from the acquisition of the grower word to its release.
 class Grower {
@@ -48,14 +105,15 @@ class Grower {
       directory_.raise_state(port_, {level_count, false, capacity});
       return wait_for_all_nodes();
     }
-    RACKPOOL_ASSIGN(bucket_count, choose_bucket_count(capacity));
+    const SpaceBudget budget(member_.layout, member_.estimate_space(), 0);
+    RACKPOOL_ASSIGN(bucket_count, choose_bucket_count(budget, capacity));
     const std::uint64_t total_bytes = bucket_count * kLineBytes;
     std::vector<SegmentId> ids;
     for (std::uint64_t done_bytes = 0; done_bytes < total_bytes;) {
       const std::uint64_t bytes = std::min(segment_bytes_, total_bytes - done_bytes);
       if (const Status status = add_segment(bytes); !status) {
         return has_error(status, ErrorCode::full)
-                   ? make_space_error(capacity, bucket_count, segments_.size())
+                   ? make_space_error(budget, capacity, bucket_count, segments_.size())
                    : status;
       }
       ids.push_back(segments_.back().id);
@@ -77,13 +135,20 @@ class Grower {
     RACKPOOL_TRY(directory_.refresh(port_));
     RACKPOOL_TRY(check_range(capacity));
     if (count_buckets(capacity) <= levels_.get_total_bucket_count()) return {};
-    RACKPOOL_TRY(choose_bucket_count(capacity, added_segment_count));
+    RACKPOOL_TRY(choose_bucket_count(
+        {member_.layout, member_.estimate_space(), added_segment_count}, capacity));
     return {};
   }
 
  private:
   [[nodiscard]] Status check_range(std::uint64_t capacity) const {
-    if (capacity < levels_.get_capacity() || capacity > kMaxIndexCapacity) {
+    if (capacity > kMaxIndexCapacity) {
+      return make_error(
+          ErrorCode::full,
+          concatenate("the requested index_capacity is ", capacity, ", but the index has ",
+                      levels_.get_capacity(), " and can grow to at most ", kMaxIndexCapacity));
+    }
+    if (capacity < levels_.get_capacity()) {
       return make_error(
           ErrorCode::invalid_argument,
           concatenate("index_capacity is ", capacity, ", but must be from ", levels_.get_capacity(),
@@ -132,19 +197,23 @@ class Grower {
     return {};
   }
 
-  tl::unexpected<Error> make_space_error(std::uint64_t capacity, std::uint64_t bucket_count,
+  tl::unexpected<Error> make_space_error(const SpaceBudget& budget, std::uint64_t capacity,
+                                         std::uint64_t bucket_count,
                                          std::uint64_t available_count) const {
+    const std::uint64_t needed_count = levels_.count_segments(bucket_count);
+    const std::uint64_t pool_count = budget.count_pool_segments(needed_count);
     return make_error(
         ErrorCode::full,
         concatenate("growing index_capacity from ", levels_.get_capacity(), " to ", capacity,
-                    " needs ", format_size(levels_.count_segments(bucket_count) * segment_bytes_),
+                    " needs ", format_size(needed_count * segment_bytes_),
                     " of the pool, but only ", format_size(available_count * segment_bytes_),
-                    " is available"));
+                    " is available beside the values and their headroom; it needs a pool size of ",
+                    round_up(pool_count * segment_bytes_, 1 << 20) >> 20, "MiB"));
   }
 
-  // The level leaves values at least one segment.
-  Result<std::uint64_t> choose_bucket_count(std::uint64_t capacity,
-                                            std::uint64_t added_segment_count = 0) {
+  Result<std::uint64_t> choose_bucket_count(const SpaceBudget& budget,
+                                            std::uint64_t capacity) const {
+    RACKPOOL_TRY(member_.check_attached());
     const std::uint64_t current_count = levels_.get_total_bucket_count();
     if (levels_.get_level_count() == kMaxLevelCount) {
       return make_error(ErrorCode::full,
@@ -152,17 +221,11 @@ class Grower {
                                     kMaxLevelCount, " levels, which hold at most ",
                                     current_count * kKeysPerBucket, " keys"));
     }
-    const std::uint64_t available_count =
-        std::max<std::uint64_t>(
-            member_.estimate_space().estimate_bytes_for_values() / segment_bytes_ +
-                added_segment_count,
-            1) -
-        1;
-    RACKPOOL_TRY(member_.check_attached());
+    const std::uint64_t available_count = budget.count_available_segments();
     const std::uint64_t needed_count =
         std::max<std::uint64_t>(count_buckets(capacity) - current_count, 2);
     if (levels_.count_segments(needed_count) > available_count)
-      return make_space_error(capacity, needed_count, available_count);
+      return make_space_error(budget, capacity, needed_count, available_count);
     return std::max(needed_count,
                     std::min((kMinGrowthFactor - 1) * current_count,
                              (available_count + 1) / 2 * segment_bytes_ / kLineBytes));

@@ -54,7 +54,7 @@ class LevelAgent {
 // Implements Session::grow_index.
 [[nodiscard]] Status grow_index(Member& member, std::uint64_t capacity,
                                 const std::function<void(std::uint64_t, std::uint64_t)>& report);
-// Fails as `grow_index` would if values could take `added_segment_count` more segments. It changes
+// Fails as `grow_index` would if the pool had `added_segment_count` more segments. It changes
 // nothing.
 [[nodiscard]] Status check_index_growth(Member& member, std::uint64_t capacity,
                                         std::uint64_t added_segment_count);

@@ -5,7 +5,6 @@
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
-#include "core/layout/cleaning_reserve.h"
 #include "core/membership/node_count.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
@@ -135,14 +134,10 @@ Status check_node_count(Session& session, std::uint64_t node_count) {
 
 Status check_index_capacity(Session& session, std::uint64_t capacity, std::uint64_t pool_bytes) {
   RACKPOOL_ASSIGN(member, refresh_member(session));
-  const auto count_usable_segments = [](std::uint64_t count) {
-    return count - count_reserved_segments(count);
-  };
   const std::uint64_t count = member->layout.get_segment_count();
   const std::uint64_t new_count =
       std::max(count, pool_bytes >> member->layout.geometry.segment_shift);
-  return check_index_growth(*member, capacity,
-                            count_usable_segments(new_count) - count_usable_segments(count));
+  return check_index_growth(*member, capacity, new_count - count);
 }
 
 std::uint64_t get_index_segment_bytes(Session& session) {

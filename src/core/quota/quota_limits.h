@@ -57,16 +57,18 @@ struct ByteLimit {
            std::min({usage.tail_bytes, max_tail_bytes, own_tail_bytes});
   }
 
-  // At least one segment is left for the other tenants.
+  // At least one segment is left for the other tenants. The index's levels lower a quota only if it
+  // exceeds 90% of the remaining segments, which their growth keeps above the values' size.
   [[nodiscard]] static std::int64_t compute_quota_bytes(const Layout& layout, const OwnQuota& own,
                                                         std::uint64_t pinned_count) {
     const std::uint64_t total_count = layout.get_segment_count();
     const auto count =
         static_cast<std::int64_t>(total_count - pinned_count - layout.levels->get_segment_count());
-    const std::uint64_t percent = own.max_bytes != 0 ? 100 : layout.parameters.tenant_quota_percent;
+    const std::int64_t percent = own.max_bytes != 0 ? 100 : layout.parameters.tenant_quota_percent;
     const std::int64_t quota_count =
-        std::min(count * static_cast<std::int64_t>(percent) / 100,
-                 count - static_cast<std::int64_t>(count_reserved_segments(total_count)) - 1);
+        std::min({static_cast<std::int64_t>(total_count - pinned_count) * percent / 100,
+                  count * std::max<std::int64_t>(percent, 90) / 100,
+                  count - static_cast<std::int64_t>(count_reserved_segments(total_count)) - 1});
     const std::int64_t bytes = std::max<std::int64_t>(quota_count, 1)
                                << layout.geometry.segment_shift;
     return own.max_bytes != 0 ? std::min(bytes, own.max_bytes) : bytes;
