@@ -21,7 +21,8 @@ repair. The simulator moves replicas under all device faults, and detects the th
 ## Who decides
 
 A device proposes a move only to itself, one at a time, when the pool is redundant and the device has been live for 2 s. It takes from
-a draining device first, and else evens out heads and then tails. The sums of their squared counts fall with each move, so they end.
+a draining device first, and else evens out heads, then tails, and then all replicas including the root's
+(without that step, a drain ended at 7, 6 and 5). The sums of their squared counts fall with each move, so they end.
 
 A command sends one change of the device list with the version of the map that it has checked. So its checks and the change are
 atomic, and a late request has no effect. The command holds no state, except that a local `device add` extends the rack's published

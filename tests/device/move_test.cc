@@ -31,16 +31,21 @@ std::vector<std::size_t> run_moves_with_redundancy(VirtualRack& rack) {
   rack.run_for(5s);
   EXPECT_EQ(rack.get_stored_map().version, map.version);
   EXPECT_TRUE(rack.is_available());
+  std::vector<std::size_t> head_counts(map.device_count);
   std::vector<std::size_t> tail_counts(map.device_count);
   std::vector<std::size_t> counts = count_members(map);
   for (const ChainMember& member : {map.chains[0].head, map.chains[0].tail})
     --counts[to_integer(member.device)];
-  for (const ReplicaChain& chain : std::span(map.chains).subspan(1))
+  for (const ReplicaChain& chain : std::span(map.chains).subspan(1)) {
+    ++head_counts[to_integer(chain.head.device)];
     ++tail_counts[to_integer(chain.tail.device)];
-  // A tail holds the only copy of its shard's pages.
+  }
+  // A head executes its shard's changes, and a tail holds the only copy of its pages.
   const std::size_t used_count = map.device_count - std::ranges::count(counts, 0);
-  EXPECT_LE(std::ranges::max(tail_counts), (map.get_shard_count() - 2) / used_count + 1)
-      << rack.describe_state();
+  const std::size_t shard_count = map.get_shard_count() - 1;
+  const std::size_t max_role_count = (shard_count + used_count - 1) / used_count;
+  EXPECT_LE(std::ranges::max(head_counts), max_role_count) << rack.describe_state();
+  EXPECT_LE(std::ranges::max(tail_counts), max_role_count) << rack.describe_state();
   return counts;
 }
 
@@ -75,7 +80,7 @@ TEST_F(MoveTest, NewDeviceGetsItsShareOnlyOnceItIsAdded) {
 
 TEST_F(MoveTest, DrainedDeviceStaysEmptyUntilItRestarts) {
   drain_device(0);
-  EXPECT_EQ(count_members(rack.get_stored_map())[0], 0);
+  EXPECT_THAT(count_members(rack.get_stored_map()), testing::ElementsAre(0, 6, 6, 6));
   rack.replace_memory(0);
   rack.restart_device(0);
   EXPECT_THAT(run_moves_with_redundancy(rack), Each(4));

@@ -1,5 +1,6 @@
 """`rackpool device add` and `drain`, and the return of a device's share, under load."""
 
+import math
 import os
 import time
 
@@ -22,7 +23,10 @@ def list_fields(rack, name):
 
 def is_balanced(rack):
     counts = list_fields(rack, "replica_count")
-    return min(counts) >= 2 * (sum(counts) // 2 // len(counts))
+    # Heads and tails are balanced separately. The root shard adds at most one replica to a device.
+    shards_per_device = (sum(counts) // 2 - 1) / len(counts)
+    return (min(counts) >= 2 * (sum(counts) // 2 // len(counts))
+            and max(counts) <= 2 * math.ceil(shards_per_device) + 1)
 
 
 @needs_library
@@ -33,7 +37,7 @@ def test_device_is_replaced_under_load(make_rack, transport):
     with run_clients(rack, MAX_CHANGE_WAIT_S) as clients:
         result = rack.run_command("device", "add")
         assert result.stdout == b"device 3 is serving\n"
-        assert "device 3 holds 2 replicas" in result.stderr
+        assert "device 3 holds 3 replicas" in result.stderr
         assert list_fields(rack, "state") == ["serving"] * 4
         for _ in range(2):
             assert "device 0 holds 0 replicas" in rack.run_command("device", "drain", "0").stderr

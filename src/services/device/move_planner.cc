@@ -6,24 +6,32 @@ namespace rackpool::device {
 namespace {
 
 // By device id, once the current moves have finished. A tail holds its shard's pages and serves its
-// reads, and a head executes its changes. The root is small, and does not count.
+// reads, and a head executes its changes. The root is small, and counts only in `replicas`.
 struct RoleCounts {
-  explicit RoleCounts(const ShardMap& map) : heads(map.device_count), tails(map.device_count) {
-    for (const ReplicaChain& chain : std::span(map.chains).subspan(1)) {
+  explicit RoleCounts(const ShardMap& map)
+      : heads(map.device_count), tails(map.device_count), replicas(map.device_count) {
+    for (const ReplicaChain& chain : map.chains) {
       const bool is_moving = chain.joiner.exists();
-      ++heads[to_integer((is_moving && chain.replaces_head ? chain.tail : chain.head).device)];
-      ++tails[to_integer((is_moving ? chain.joiner : chain.tail).device)];
+      const DeviceId head = (is_moving && chain.replaces_head ? chain.tail : chain.head).device;
+      const DeviceId tail = (is_moving ? chain.joiner : chain.tail).device;
+      ++replicas[to_integer(head)];
+      ++replicas[to_integer(tail)];
+      if (&chain == &map.get_chain(kRootShard)) continue;
+      ++heads[to_integer(head)];
+      ++tails[to_integer(tail)];
     }
   }
 
   std::vector<int> heads;
   std::vector<int> tails;
+  std::vector<int> replicas;
 };
 
 }  // namespace
 
 // The target always becomes the tail. Replacing a head makes the tail the head, and replacing a
-// tail changes no head. So the heads' and then the tails' sums of squares fall, and the moves end.
+// tail changes no head. So the sums of squares of `heads`, then of `tails`, and then of `replicas`
+// fall, and the moves end.
 std::optional<Move> select_move(const ShardMap& map, DeviceId target,
                                 const std::vector<bool>& has_space) {
   const auto is_serving = [&](DeviceId device) {
@@ -37,7 +45,7 @@ std::optional<Move> select_move(const ShardMap& map, DeviceId target,
       })) {
     return std::nullopt;
   }
-  const auto [heads, tails] = RoleCounts(map);
+  const auto [heads, tails, replicas] = RoleCounts(map);
   std::optional<Move> best_move;
   // The priority of the reason, and then the number of heads on the chain's head device.
   std::pair<int, int> best_rank;
@@ -55,10 +63,14 @@ std::optional<Move> select_move(const ShardMap& map, DeviceId target,
         best_move = {ShardId{index}, leaving.replica};
       }
     };
-    consider_move(3, !is_serving(chain.tail.device), chain.tail);
-    consider_move(3, !is_serving(chain.head.device), chain.head);
-    consider_move(2, index != 0 && heads[head] > heads[tail] + 1, chain.head);
-    consider_move(1, index != 0 && tails[tail] > tails[to_integer(target)] + 1, chain.tail);
+    consider_move(4, !is_serving(chain.tail.device), chain.tail);
+    consider_move(4, !is_serving(chain.head.device), chain.head);
+    consider_move(3, index != 0 && heads[head] > heads[tail] + 1, chain.head);
+    consider_move(2, index != 0 && tails[tail] > tails[to_integer(target)] + 1, chain.tail);
+    const int max_replica_count = replicas[to_integer(target)] + 1;
+    const bool keeps_tails_balanced = index == 0 || tails[tail] > tails[to_integer(target)];
+    consider_move(1, keeps_tails_balanced && replicas[tail] > max_replica_count, chain.tail);
+    consider_move(1, index == 0 && replicas[head] > max_replica_count, chain.head);
   }
   return best_move;
 }
