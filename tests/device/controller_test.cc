@@ -32,6 +32,24 @@ void run_moves(VirtualRack& rack) {
   EXPECT_EQ(rack.run_until([&] { return !rack.get_stored_map().is_redundant(); }, 4s), kNever);
 }
 
+// A write may wait only while the devices adopt a map that begins or finishes a move.
+void assert_redundant_and_available(VirtualRack& rack, Duration duration) {
+  constexpr Duration kMaxAdoptionTime = 100ms;
+  Duration outage_deadline{};
+  ShardMap previous_map = rack.get_stored_map();
+  for (Duration time{}; time < duration; time += VirtualRack::kStep) {
+    rack.run_for(VirtualRack::kStep);
+    const ShardMap map = rack.get_stored_map();
+    ASSERT_TRUE(map.is_redundant()) << rack.describe_state();
+    if (!std::ranges::equal(map.chains, previous_map.chains, {}, &ReplicaChain::joiner,
+                            &ReplicaChain::joiner)) {
+      outage_deadline = time + kMaxAdoptionTime;
+    }
+    ASSERT_TRUE(rack.is_available() || time < outage_deadline) << rack.describe_state();
+    previous_map = map;
+  }
+}
+
 std::size_t count_lost_shards(const VirtualRack& rack) {
   return std::ranges::count_if(rack.get_stored_map().chains, &ReplicaChain::is_lost);
 }
@@ -158,7 +176,7 @@ TEST_F(ControllerTest, NoExclusionFollowsAConfirmation) {
       rack.run_for(duration);
       rack.heal_links();
       ASSERT_NE(wait_for_confirmation(rack), kNever);
-      ASSERT_EQ(rack.run_until([&] { return !rack.get_stored_map().is_redundant(); }, 1s), kNever);
+      ASSERT_NO_FATAL_FAILURE(assert_redundant_and_available(rack, 1s));
     }
   }
 }

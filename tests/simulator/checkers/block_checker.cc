@@ -125,6 +125,15 @@ void BlockChecker::check_fault_box(LineRange range, Permission permission) {
 }
 
 void BlockChecker::handle_event(std::string_view name, const EventArguments& arguments) {
+  if (name == "replica_line_zeroed") {
+    // Only a page in a marked segment may have a single copy.
+    const Line& line = lines_[get_range(arguments[0], kLineBytes).begin];
+    const bool is_marked = arguments[1] != 0;
+    if (!line.is_linked || !line.is_written || (is_marked && line.value == kNoValue)) return;
+    recorder_.report_violation("replication", "the linked line at ", format_hex(arguments[0]),
+                               " is zero in a complete replica; its value is ", line.value,
+                               ", and its segment is ", is_marked ? "marked" : "unmarked");
+  }
   values_.handle_event(name, arguments);
   TaskState& task = get_task_state(scheduler_.get_current_task());
   if (name == "section_opened") {
@@ -256,6 +265,7 @@ void BlockChecker::change_permission(LineRange segment, Permission previous, Per
     if (current == Permission{}) {
       line.is_allocated = false;
       line.is_new_object = false;
+      line.is_written = false;
       line.free_time = scheduler_.get_time();
     } else if (line.is_linked && was_writable && !is_writable) {
       deadlines_.check_sealed(previous.owner, line.link_time);
@@ -329,6 +339,7 @@ void BlockChecker::change_slot(Incarnation issuer, std::uint64_t previous, std::
 void BlockChecker::handle_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
   const LineRange range = get_range(to_integer(offset), kLineBytes);
   Line& line = lines_[range.begin];
+  line.is_written = true;
   line.is_damaged = fences_.is_task_wild();
   if (!line.is_damaged) return check_unreferenced(range, "overwritten");
   RACKPOOL_COUNT_CASE("fault_box.damaged_line");
