@@ -126,8 +126,15 @@ void BlockChecker::check_fault_box(LineRange range, Permission permission) {
 
 void BlockChecker::handle_event(std::string_view name, const EventArguments& arguments) {
   if (name == "replica_line_zeroed") {
+    const std::uint64_t line_index = get_range(arguments[0], kLineBytes).begin;
+    const Line& line = lines_[line_index];
+    // The rest of a level's last segment is never written, and keeps stale bytes.
+    if (is_index_word(PoolOffset{arguments[0]}) ||
+        (line.is_written && get_permission(line_index).holds_index())) {
+      recorder_.report_violation("replication", "the index line at ", format_hex(arguments[0]),
+                                 " is zero in a complete replica");
+    }
     // Only a page in a marked segment may have a single copy.
-    const Line& line = lines_[get_range(arguments[0], kLineBytes).begin];
     const bool is_marked = arguments[1] != 0;
     if (!line.is_linked || !line.is_written || (is_marked && line.value == kNoValue)) return;
     recorder_.report_violation("replication", "the linked line at ", format_hex(arguments[0]),

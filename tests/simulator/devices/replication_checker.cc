@@ -178,11 +178,10 @@ void ReplicationChecker::check_replica(const ShardMap& map, ShardId shard,
       if (std::memcmp(memory + to_integer(line), pool_.device_.get_address(line), kLineBytes) == 0)
         continue;
       // A head zeroes segments that are free or have a single copy, and may then copy them.
-      // BlockChecker receives the event, and reports a linked line that needs two copies.
+      // BlockChecker receives the event, and reports a line that needs two copies.
       const Bytes bytes(memory + to_integer(line), kLineBytes);
       if (const auto segment = pool_.device_.find_segment(line);
-          segment && map.marks.exist() && !pool_.holds_words(line) &&
-          std::ranges::count(bytes, std::byte{}) == kLineBytes) {
+          segment && map.marks.exist() && std::ranges::count(bytes, std::byte{}) == kLineBytes) {
         const Device& device = pool_.device_;
         const bool is_marked = map.marks.is_marked(
             Permission::decode(device.get_word(map.geometry.get_permission_offset(*segment))),
