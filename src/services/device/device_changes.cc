@@ -206,6 +206,7 @@ Result<DeviceId> add_device(const PoolLocation& location, const std::string& add
       }));
   RACKPOOL_TRY(watch_moves(location, report.device, report_progress, [&](const auto& status) {
     std::vector<bool> is_serving;
+    is_serving.reserve(status.devices.size());
     for (const DeviceStatus& device : status.devices) is_serving.push_back(device.is_serving);
     return is_serving[id] && status.is_settled && is_balanced(get_checked(status.map), is_serving);
   }));
