@@ -231,8 +231,10 @@ class Grower {
                              (available_count + 1) / 2 * segment_bytes_ / kLineBytes));
   }
 
-  // Appends a segment to `segments_` whose first `bytes` are empty slots.
-  Status add_segment(std::uint64_t bytes) {
+  // Appends a segment of empty slots to `segments_`. It also fills the part after the level's
+  // `used_bytes`, where a shard's members may differ because a head zeroes free segments.
+  Status add_segment(std::uint64_t used_bytes) {
+    const std::uint64_t bytes = RACKPOOL_MUTANT(skip_level_padding) ? used_bytes : segment_bytes_;
     RACKPOOL_ASSIGN(claimed, member_.allocator.claim_free_segment());
     Segment& segment = segments_.emplace_back(claimed);
     const PoolOffset begin = member_.layout.get_segment_offset(segment.id);

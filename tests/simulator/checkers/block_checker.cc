@@ -128,7 +128,7 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
   if (name == "replica_line_zeroed") {
     const std::uint64_t line_index = get_range(arguments[0], kLineBytes).begin;
     const Line& line = lines_[line_index];
-    // The rest of a level's last segment is never written, and keeps stale bytes.
+    // Every line that a grower has written needs two copies.
     if (is_index_word(PoolOffset{arguments[0]}) ||
         (line.is_written && get_permission(line_index).holds_index())) {
       recorder_.report_violation("replication", "the index line at ", format_hex(arguments[0]),

@@ -175,6 +175,12 @@ void FaultInjector::wait_while_failed(NodeId id, Duration duration) {
 
 void FaultInjector::crash_node(NodeId id, Duration duration) {
   rack_.crash_node(id);
+  // A failover can lose the close of the connection. The port then stays attached, but the crashed
+  // incarnation does not become healthy again when the fault ends.
+  if (const PortWord port = world_.pool.get_device().load_port(id);
+      world_.devices && port.state == PortState::attached) {
+    world_.deadlines.handle_port_change(port.incarnation, PortState::detached, port.incarnation);
+  }
   wait_while_failed(id, duration);
   rack_.start_node(id);
 }
