@@ -131,6 +131,22 @@ class CountingTransport final : public DeviceTransport, public ResponseBuffer {
   int deferred_count = 0;
 };
 
+// Polls at the other devices exclude a device that receives no request, such as a new one.
+TEST(ShardServer, CountsNoPollForTheMapRequestOfAnAttach) {
+  ShardMap map = create_test_map();
+  ASSERT_TRUE(map.place_head(kRootShard, kFirst));
+  CountingTransport transport;
+  ShardServer server(kFirst.device, map, transport);
+  const auto count_polls = [&](std::uint64_t term) {
+    const RequestHeader header{
+        .type = RequestType::get_map, .pool_id = map.geometry.pool_id, .term = term};
+    EXPECT_TRUE(server.handle_request(get_value_bytes(header), {}, transport));
+    return server.take_node_traffic().poll_count;
+  };
+  EXPECT_EQ(count_polls(map.get_chain(kRootShard).term), 0);
+  EXPECT_EQ(count_polls(map.version), 1);
+}
+
 // The device is the sole member of the root and of shard 1, and the tail of shard 2.
 TEST(ShardServer, AnswersEveryRandomRequest) {
   ShardMap map = create_test_map();

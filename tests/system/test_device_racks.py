@@ -120,14 +120,20 @@ def test_lost_shards_are_named_and_no_key_is_absent(make_rack, tmp_path):
     survivors = {key: result.stdout for key, result in results.items() if result.returncode == 0}
     assert survivors == {key: values[key] for key in values if not names_lost_shard(results[key])}
 
-    export_path = tmp_path / "export"
-    result = rack.run_command("export", export_path, check=False)
-    assert names_lost_shard(result), result.stderr
-    # Segments are chosen at random, so all values may have been in the lost shard.
-    if survivors:
-        new_rack = make_rack(2, "128MiB")
-        new_rack.run_command("import", export_path)
-        assert_values(new_rack, survivors)
+    def assert_survivors_are_exported(export_path):
+        result = rack.run_command("export", export_path, check=False)
+        assert names_lost_shard(result), result.stderr
+        # Segments are chosen at random, so all values may have been in the lost shard.
+        if survivors:
+            new_rack = make_rack(2, "128MiB")
+            new_rack.run_command("import", export_path)
+            assert_values(new_rack, survivors)
+
+    assert_survivors_are_exported(tmp_path / "export")
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    warning = rack.run_command("up").stderr
+    assert "'rackpool export'" in warning and "rackpool down" not in warning
+    assert_survivors_are_exported(tmp_path / "export-after-restart")
 
 
 def wait_for_lost_shard(rack, shard):

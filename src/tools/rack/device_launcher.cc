@@ -1,5 +1,6 @@
 #include "tools/rack/device_launcher.h"
 
+#include <iostream>
 #include <thread>
 
 #include "core/base/checked_optional.h"
@@ -148,8 +149,9 @@ Result<std::vector<Process>> spawn_devices(const RackLayout& rack,
   return processes;
 }
 
-// A pool with a lost shard stays unavailable. Copies take as long as the pool is large, and an
-// operator's etcd may be down, so only the pool's availability has a timeout.
+// A pool with a lost shard stays unavailable, but is readable unless that is the root. Copies take
+// as long as the pool is large, and an operator's etcd may be down, so only the pool's availability
+// has a timeout.
 Status wait_for_pool(const RackLayout& rack, const Process& first_process,
                      const PoolLocation& location) {
   constexpr Duration kCopyTimeout = std::chrono::seconds(60);
@@ -172,10 +174,12 @@ Status wait_for_pool(const RackLayout& rack, const Process& first_process,
     update_status();
   }
   if (status.lost_shards.empty()) return {};
-  return make_error(ErrorCode::corrupt,
-                    concatenate("shard ", status.lost_shards.front(),
-                                " of the pool has lost all its copies; 'rackpool down' gives the "
-                                "pool up"));
+  const ShardMap& map = get_checked(status.map);
+  const std::string message = map.make_loss_error().message;
+  if (map.get_chain(kRootShard).is_lost)
+    return make_error(ErrorCode::corrupt, message + "; 'rackpool down' gives the pool up");
+  std::cerr << "rackpool: warning: " << message << "; 'rackpool export' saves the other values\n";
+  return {};
 }
 
 std::vector<ProcessLayout> list_layouts(const RackLayout& rack,

@@ -105,7 +105,12 @@ std::optional<std::size_t> ShardServer::handle_request(Bytes message, const Repl
   const bool is_map_request = header.type == RequestType::get_map;
   if (header.type != RequestType::replicate && !implementation_->has_node_request.load())
     implementation_->has_node_request.store(true);
-  if (is_map_request && header.pool_id != 0) implementation_->poll_count.fetch_add(1);
+  // A poll carries a map's version, which exceeds its terms. The `get_map` of an attach carries the
+  // root's term, and is no poll: it goes only to the root's head, and implies no waiting call.
+  if (is_map_request && header.pool_id != 0 &&
+      header.term != implementation_->get_map()->get_chain(kRootShard).term) {
+    implementation_->poll_count.fetch_add(1);
+  }
   const std::uint64_t pool_id = implementation_->first_map.geometry.pool_id;
   if (header.pool_id != pool_id && !(is_map_request && header.pool_id == 0)) {
     return write_response(
