@@ -210,6 +210,7 @@ def compare_with_containerd(rack, containerd, reference, directory):
     mount = rack.run_command("mount", reference, check=False)
     pull = containerd.run_command("images", "pull", "--plain-http", reference, check=False)
     if pull.returncode != 0:
+        print(f"containerd refuses {reference}: {pull.stderr}")
         assert mount.returncode in (0, EXIT_USAGE, EXIT_CORRUPT), mount.stderr
         return False
     assert mount.returncode == 0, mount.stderr

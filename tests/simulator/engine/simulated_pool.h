@@ -73,6 +73,7 @@ class SimulatedPool {
   void set_back_end(PoolBackEnd& back_end) { back_end_ = &back_end; }
   [[nodiscard]] bool has_back_end() const { return back_end_ != nullptr; }
   void add_observer(PoolObserver& observer) { observers_.push_back(&observer); }
+  void remove_observer(PoolObserver& observer) { std::erase(observers_, &observer); }
 
   [[nodiscard]] const Geometry& get_geometry() const { return device_.get_geometry(); }
   [[nodiscard]] bool is_native() const { return options_.is_native; }

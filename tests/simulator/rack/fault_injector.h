@@ -8,6 +8,7 @@ namespace rackpool::simulation {
 class FaultInjector final : public PoolObserver {
  public:
   FaultInjector(World& world, Rack& rack);
+  ~FaultInjector() override { world_.pool.remove_observer(*this); }
 
   // Schedules the configuration's faults, from now on.
   void start_random_faults();

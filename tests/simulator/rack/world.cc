@@ -111,6 +111,7 @@ bool World::has_urgent_publish(const Call& call) {
 std::vector<PoolOffset> World::list_index_slots() const {
   const IndexLevels& levels = get_levels();
   std::vector<PoolOffset> slots;
+  slots.reserve(levels.get_total_bucket_count() * kWordsPerLine);
   for (std::uint64_t index = 0; index < levels.get_total_bucket_count() * kWordsPerLine; ++index)
     slots.push_back(levels.get_extent(index / kWordsPerLine).offset +
                     index % kWordsPerLine * kWordBytes);

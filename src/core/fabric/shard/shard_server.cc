@@ -4,6 +4,8 @@
 
 namespace rackpool::shard {
 
+bool ReplicaMemory::is_intact() const { return publisher.has_initial_reset_count(); }
+
 class ShardServer::Implementation {
  public:
   Implementation(DeviceId device, const ShardMap& map, DeviceTransport& transport)

@@ -46,7 +46,7 @@ class ReplicaMemory {
     std::fill_n(get_address() + to_integer(range.offset), range.size, std::byte{});
   }
   // Checked after each read.
-  [[nodiscard]] virtual bool is_intact() const { return publisher.has_initial_reset_count(); }
+  [[nodiscard]] virtual bool is_intact() const;
   // Called every kTickInterval, and never during `record_progress`.
   virtual void handle_tick() {}
 
