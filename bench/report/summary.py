@@ -16,6 +16,8 @@ SELECTIONS = {
         "p99 of first starts under load and faults": "p99 of first starts .*, default cache",
         "That p99 on the native back end": "p99 of first starts .*, native back end",
         "That p99 over TCP": "p99 of first starts .*, over TCP",
+        "That p99 over TCP without index load":
+            "p99 of first starts .*, over TCP without index load",
         "First start without a trace": "The rack's first start of a resident image",
         "First start after an init container or a scan, or beside another tenant's start":
             "First start (after|beside) .*",

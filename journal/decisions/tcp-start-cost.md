@@ -80,11 +80,21 @@ At equal steal time, polling no longer changes the p99, so it stays. `SO_RCVLOWA
 | The thread that protects an image's pages had an eighth of all busy samples. It loaded 1.3 KB for each page, 64 pages at a time, and took up to four round trips for each segment | 128 bytes for each page, 512 at a time, and four round trips for 512 segments |
 | A read of part of a page took a third round trip, after the header | Up to 512 KiB of ranges are loaded with their headers, into private scratch. This replaces the load of whole blocks |
 
-The first row is part of every batch above. The other two, and the change from 4 workers to 2 by default, have not been timed at this load
-with the rest. `bench/starts/benchmark.py --scenarios starts_tcp` does that.
+The first row is part of every batch above. The other two, and the change from 4 workers to 2 by default, have not been timed with 53 starts
+and no faults. `bench/starts/benchmark.py --scenarios starts_tcp --runs 1` times them with the rest, for 30 s (333 starts) and with faults.
+Three runs at `e2a1c7e2`, on 32 virtual cores of CPU family 25:
+
+| Median | p99 | Over cached local files | Steal time |
+|---|---|---|---|
+| 5.90 s | 11.70 s | 38x | 22.8 s |
+| 4.66 s | 8.79 s | 29x | 5.3 s |
+| 6.64 s | 13.77 s | 49x | 30.6 s |
+
+No earlier commit was measured in this scenario, so these runs do not show the effect of those changes.
 
 ## What remains
 
-The measured p99 is 7 to 8.6 times that of cached local files. On that processor, the cipher takes 0.4 s of a start, and the copies and the
+The measured p99 is 7 to 8.6 times that of cached local files over 53 starts without faults, and 29 to 49 times over 333 with faults.
+On that processor, the cipher takes 0.4 s of a start, and the copies and the
 kernel's TCP an estimated 0.45 s. With the 1.25 s of `file`, 11.1 starts a second need 23 of the 32 cores before any round trip, so
 the target of 3 needs a faster cipher or separate machines as well as fewer messages.
