@@ -25,6 +25,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Converting a pool of one device to several](decisions/pool-conversion.md)
 - [Large payloads bypass the cache](decisions/streamed-payloads.md)
 - [Where the cores and the p99 of Tundra's load go](decisions/tundra-load.md)
+- [One copy of image pages](decisions/single-copy-pages.md)
 
 ### Bugs
 
@@ -52,6 +53,9 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A TCP node was fenced at its descriptor limit](bugs/tcp-descriptor-limit.md)
 - [Periodic signals kept a put waiting for a dead writer process](bugs/writer-wait-under-periodic-signals.md)
 - [The pool reported redundancy while an exclusion was under way](bugs/redundancy-during-an-exclusion.md)
+- [A drain left uneven replica counts](bugs/drain-left-uneven-replica-counts.md)
+- [A shard's members differed after the last bucket of a level](bugs/level-padding-differed-between-members.md)
+- [A restore dropped levels of the index without a report](bugs/restore-dropped-levels-silently.md)
 
 ## Leases and fences
 
@@ -102,6 +106,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Writes after `find` starved a slow node](bugs/write-after-find-starved-a-slow-node.md)
 - [A write of a colliding key makes a damaged key absent](bugs/write-of-a-colliding-key.md)
 - [A conditional insert succeeded although its key had a value](bugs/insert-beside-a-destroyed-rival.md)
+- [A larger index lowered quotas and took the cleaner's headroom](bugs/index-growth-took-quota-and-headroom.md)
 
 ## Space, cleaning and quotas
 
