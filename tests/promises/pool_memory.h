@@ -6,6 +6,7 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/pool_file/pool_file.h"
+#include "core/layout/layout.h"
 #include "promises/values.h"
 
 namespace rackpool::promises {
@@ -42,6 +43,13 @@ class PoolMemory {
     std::byte* first = &memory_[to_integer(geometry_.get_control_offset())];
     return {reinterpret_cast<std::atomic<std::uint64_t>*>(first),
             geometry_.control_bytes / kWordBytes};
+  }
+
+  // Returns the part of the control words that is the index's first level.
+  [[nodiscard]] std::span<std::atomic<std::uint64_t>> get_index_words() const {
+    const auto index = get_or_throw(Layout::parse(geometry_)).index;
+    return get_control_words().subspan((index.offset - geometry_.get_control_offset()) / kWordBytes,
+                                       index.bucket_count * kWordsPerLine);
   }
 
   // Returns the object that holds the value which put_value wrote, from its header to its end.

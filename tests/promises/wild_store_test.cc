@@ -202,7 +202,7 @@ std::uint64_t choose_stray_word(std::span<const std::atomic<std::uint64_t>> word
 
 class ControlWordTest : public RackTest {
  protected:
-  // The index has two words for each key of its capacity, and ends the control words.
+  // The index has two words for each key of its capacity.
   static constexpr std::size_t kIndexWordCount = 2 * kControlKeyCount + 1000;
 
   ControlWordTest() {
@@ -221,13 +221,16 @@ class ControlWordTest : public RackTest {
                                   bool is_forced = false) {
     return get_node(kOffender).run_function([=](NodeContext& context) {
       const StrayPointer pointer(context.location.rack_directory / "pool");
-      std::span words = pointer.get_memory().get_control_words();
-      words =
-          is_in_index ? words.last(kIndexWordCount) : words.first(words.size() - kIndexWordCount);
+      const std::span index_words = pointer.get_memory().get_index_words();
+      const std::span words = is_in_index ? index_words : pointer.get_memory().get_control_words();
       std::mt19937_64 random(store_count);
       std::uint64_t allowed_count = 0;
       for (std::uint32_t count = 0; count < store_count;) {
         const std::size_t index = random() % words.size();
+        if (!is_in_index && &words[index] >= index_words.data() &&
+            &words[index] <= &index_words.back()) {
+          continue;
+        }
         // Most words outside the index are unused, so every second store aims at a used one.
         if (count % 2 == 0 && words[index] == 0) continue;
         const std::uint64_t word = choose_stray_word(words, index, random);

@@ -16,6 +16,8 @@ DEVICE = "/dev/dax0.0"
 # Its index of 400 MB is written before the header.
 FORMAT_DEVICE = (RACKPOOL, "format", f"--pool-file={DEVICE}", "--nodes=2", "--pool-size=64MiB",
                  "--index-capacity=25000000")
+# Of a line near the start of that index.
+INDEX_LINE_OFFSET = 24 << 20
 START_POOL = (RACKPOOL, "pool", "--detach", "--transport=native", f"--pool-file={DEVICE}")
 
 
@@ -39,7 +41,7 @@ def test_device_is_formatted_by_one_host_and_not_after_it_lost_its_memory(tmp_pa
         second.run_command("sh", "-c", "ndctl disable-region all && ndctl enable-region all && "
                            f"until [ -e {DEVICE} ]; do sleep 0.1; done")
         first_formatting = executor.submit(first.run_command, *FORMAT_DEVICE)
-        wait_until(lambda: any(read_device(tmp_path, 16 << 20, 64)), 300, interval_s=0.001)
+        wait_until(lambda: any(read_device(tmp_path, INDEX_LINE_OFFSET, 64)), 300, interval_s=0.001)
         first.process.send_signal(signal.SIGSTOP)
         try:
             # The second cause applies if the pause came after the formatting.
@@ -66,10 +68,11 @@ def test_device_is_formatted_by_one_host_and_not_after_it_lost_its_memory(tmp_pa
         first.run_command(RACKPOOL, "down")
 
         # Only its own host can tell a formatter that was killed from one that is paused.
-        old_line = read_device(tmp_path, 16 << 20, 64)
+        old_line = read_device(tmp_path, INDEX_LINE_OFFSET, 64)
         formatter = first.call_agent("guest-exec",
                                      {"path": str(RACKPOOL), "arg": FORMAT_DEVICE[1:]})
-        wait_until(lambda: read_device(tmp_path, 16 << 20, 64) != old_line, 300, interval_s=0.001)
+        wait_until(lambda: read_device(tmp_path, INDEX_LINE_OFFSET, 64) != old_line, 300,
+                   interval_s=0.001)
         first.run_command("sh", "-c", f"kill -KILL {formatter['pid']}")
         assert not any(read_device(tmp_path, header_offset, 8))
         with pytest.raises(RuntimeError, match="never formatted completely"):

@@ -50,9 +50,10 @@ def test_allocation_succeeds_after_leave_under_a_data_limit(make_rack, start_cli
 
 
 def test_application_rejoins_after_a_fence_under_a_data_limit(make_rack, start_client):
-    rack, application_id = make_rack(1, "1GiB", None), 1
+    rack = make_rack(1, "1GiB", None)
     client = start_client(rack, "rejoin_after_fence", 512 * MIB)
     assert client.read_line() == "ok"
+    application_id = rack.get_status()["nodes"][1]["id"]
     rack.inject_fault("cut", application_id)
     rack.inject_fault("heal", application_id)
     assert client.read_line() == "ok"
