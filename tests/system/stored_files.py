@@ -85,7 +85,8 @@ class PoolPositions:
         self.port_words = self.segments - round_up(control_offset + control_bytes,
                                                    1 << segment_shift)
         self.control_words = self.port_words + control_offset
-        self.control_end = self.control_words + control_bytes
+        level_directory_bytes = 64 + round_up((self.segment_count + spare_segment_count) * 8, 64)
+        self.index_end = self.control_words + control_bytes - level_directory_bytes
 
 
 class Machine:

@@ -20,7 +20,7 @@ class PoolFile(PoolPositions):
         self.path = rack.directory / "pool"
         super().__init__(self.path)
         self.segment_words = self.control_words + (3 * 66 + LOCK_CAPACITY // 2 + 1) * LINE_BYTES
-        self.index = self.control_end - INDEX_CAPACITY * 16
+        self.index = self.index_end - INDEX_CAPACITY * 16
 
     def read_words(self, begin, end):
         """Returns each word by its position."""
@@ -61,11 +61,11 @@ def test_invalid_port_word_does_not_stop_reclamation(rack, start_client, store_w
 @pytest.mark.parametrize("kind", ["earlier", "empty", "pointer"])
 def test_store_into_index_slot_keeps_value_of_other_node(rack, store_word, kind):
     pool = PoolFile(rack)
-    empty_words = pool.read_words(pool.index, pool.control_end)
+    empty_words = pool.read_words(pool.index, pool.index_end)
     rack.put_value("key", b"first", node=1)
-    first_words = pool.read_words(pool.index, pool.control_end)
+    first_words = pool.read_words(pool.index, pool.index_end)
     rack.put_value("key", b"second", node=1)
-    second_words = pool.read_words(pool.index, pool.control_end)
+    second_words = pool.read_words(pool.index, pool.index_end)
     positions = [position for position, word in second_words.items()
                  if word != first_words[position]]
     assert len(positions) == 1
