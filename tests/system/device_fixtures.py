@@ -44,7 +44,8 @@ def wait_for_repair(rack, serving_count):
     def is_repaired():
         status = get_status(rack)
         devices = [device for device in status["devices"] if device["state"] == "serving"]
-        return (status["pool"]["is_redundant"] and len(devices) == serving_count
+        return (status["pool"]["is_redundant" if serving_count >= 3 else "has_two_copies"]
+                and len(devices) == serving_count
                 and all(device["reaches_etcd"] for device in devices)
                 and sum(device["has_etcd_member"] for device in devices) >= min(3, serving_count))
     wait_until(is_repaired, timeout_s=60, interval_s=0.1)

@@ -43,7 +43,7 @@ def test_device_is_replaced_under_load(make_rack, transport):
             assert "device 0 holds 0 replicas" in rack.run_command("device", "drain", "0").stderr
         assert list_fields(rack, "state") == ["draining"] + ["serving"] * 3
         inject_device_fault(rack, "erase", 0)
-        assert get_status(rack)["pool"]["is_redundant"]
+        assert get_status(rack)["pool"]["has_two_copies"]
         # Nothing waits for the drained device, and the others still tolerate a failure.
         clients.max_call_duration_s = MAX_CALL_DURATION_S
         inject_device_fault(rack, "erase", 1)

@@ -72,6 +72,19 @@ def test_fault_of_the_etcd_leader_and_then_of_another_device(make_rack, fault):
 
 
 @needs_library
+def test_is_redundant_requires_three_etcd_voters(make_rack):
+    rack = start_devices(make_rack, 3)
+    with run_clients(rack):
+        inject_device_fault(rack, "kill", 2)
+        wait_for_repair(rack, 2)
+        assert not get_status(rack)["pool"]["is_redundant"]
+        inject_device_fault(rack, "restart", 2)
+        status = wait_until(lambda: (status := get_status(rack))["pool"]["is_redundant"] and status)
+        assert [device["has_etcd_member"] for device in status["devices"]] == [True] * 3
+        inject_device_fault(rack, "kill", 1)
+
+
+@needs_library
 def test_two_devices_fail_for_good_one_after_the_other(make_rack):
     rack = start_devices(make_rack, 4)
     values = put_values(rack)

@@ -137,7 +137,7 @@ def test_lost_shards_are_named_and_no_key_is_absent(make_rack, tmp_path):
 
 
 def wait_for_lost_shard(rack, shard):
-    pool = wait_until(lambda: (pool := get_status(rack)["pool"])["is_redundant"] and pool
+    pool = wait_until(lambda: (pool := get_status(rack)["pool"])["has_two_copies"] and pool
                       or shard in pool["lost_shards"] and pool)
     assert shard in pool["lost_shards"]
 

@@ -76,7 +76,7 @@ void write_device_status(const device::DeviceSetStatus& status, MetricWriter& wr
   }
   writer.add_gauge("pool_lost_shards", "Shards without any copy.", status.lost_shards.size());
   if (status.devices.size() < device::kMinReplicatedDeviceCount) return;
-  writer.add_gauge("pool_redundant", "1 if every shard has two copies.", status.is_redundant);
+  writer.add_gauge("pool_redundant", "1 if any one device may fail.", status.is_redundant);
   writer.add_gauge("pool_etcd_reachable", "1 if some device reaches etcd.",
                    std::ranges::any_of(status.devices, &DeviceStatus::reaches_etcd));
 }

@@ -81,6 +81,18 @@ bool is_etcd_complete(const ControlResponses& responses, const ShardMap& map) {
   return !is_private || member_count >= std::min(kEtcdMemberCount, device_count);
 }
 
+// The member of a drained device is about to be removed. An external etcd is not checked.
+bool is_etcd_redundant(const ControlResponses& responses,
+                       const std::vector<DeviceStatus>& devices) {
+  const bool is_private = std::ranges::any_of(responses, [](const auto& response) {
+    return response && response->report.generation.number != 0;
+  });
+  const std::size_t voter_count = std::ranges::count_if(devices, [](const DeviceStatus& device) {
+    return device.has_etcd_member && device.is_serving && device.state != DeviceState::drained;
+  });
+  return !is_private || voter_count >= kEtcdMemberCount;
+}
+
 }  // namespace
 
 bool is_device_responding(const std::string& address,
@@ -106,7 +118,7 @@ std::optional<DeviceSetStatus> query_devices(const PoolLocation& location, Durat
       addresses = map->extend_addresses(std::move(addresses));
   }
   DeviceSetStatus status;
-  status.is_redundant = confirm_redundancy(clients, timeout, responses);
+  status.has_two_copies = confirm_redundancy(clients, timeout, responses);
   if (const ShardMap* const map = find_newest_map(responses)) {
     status.map = *map;
     addresses = map->extend_addresses(std::move(addresses));
@@ -132,9 +144,10 @@ std::optional<DeviceSetStatus> query_devices(const PoolLocation& location, Durat
   describe_shards(responses, *status.map, status);
   for (std::size_t index = 0; index < addresses.size(); ++index)
     status.devices[index].state = status.map->devices[index].state;
-  status.is_settled =
-      (addresses.size() < kMinReplicatedDeviceCount ? status.is_available : status.is_redundant) &&
-      is_etcd_complete(responses, *status.map);
+  status.is_redundant = status.has_two_copies && is_etcd_redundant(responses, status.devices);
+  status.is_settled = (addresses.size() < kMinReplicatedDeviceCount ? status.is_available
+                                                                    : status.has_two_copies) &&
+                      is_etcd_complete(responses, *status.map);
   return status;
 }
 

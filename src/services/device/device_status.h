@@ -42,9 +42,11 @@ struct DeviceSetStatus {
   bool is_available = false;
   // Whether, in addition, every shard has two complete copies, and no earlier fault can still
   // remove one. The confirmation takes two heartbeats, and at most kQueryTimeout.
+  bool has_two_copies = false;
+  // Whether, in addition, a private etcd keeps its quorum if any one device fails.
   bool is_redundant = false;
-  // Whether, in addition to `is_available`, the devices have nothing left to repair: the pool is
-  // redundant if it can be, etcd has all its members, and every serving device reaches it.
+  // Whether, in addition to `is_available`, the devices have nothing left to repair: the shards
+  // have two copies if they can, etcd has all its members, and every serving device reaches it.
   bool is_settled = false;
   std::vector<std::uint32_t> lost_shards;
   // Without one, all shards may still be found lost, and the pool is then replaced.

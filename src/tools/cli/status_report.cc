@@ -107,6 +107,7 @@ std::string describe_copies(const device::DeviceSetStatus& devices) {
   if (!devices.lost_shards.empty())
     return fmt::format("Shards without any copy: {}", fmt::join(devices.lost_shards, ", "));
   if (devices.is_redundant) return "Every shard has two copies";
+  if (devices.has_two_copies) return "Every shard has two copies, but etcd lacks a member";
   return devices.is_available ? "Some shards have only one copy" : "Some shards wait for a device";
 }
 
@@ -230,6 +231,7 @@ std::string format_status_json(const daemon::RackLayout& rack, const PoolStatus*
                 {"devices", make_devices_json(rack, devices)},
                 {"nodes", Json::array()}};
   document["pool"]["is_redundant"] = devices && devices->is_redundant;
+  document["pool"]["has_two_copies"] = devices && devices->has_two_copies;
   document["pool"]["lost_shards"] = devices ? Json(devices->lost_shards) : Json::array();
   if (status != nullptr) {
     for (const NodeStatus& node : status->nodes)
