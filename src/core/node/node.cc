@@ -13,6 +13,7 @@
 
 namespace rackpool {
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): make_unique moves `open_pool`.
 Result<Node> detail::Access::join(FabricFactory open_pool, Runtime& runtime,
                                   const JoinOptions& options, const Tuning& tuning) {
   auto core = std::make_unique<NodeCore>(
