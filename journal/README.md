@@ -56,6 +56,9 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A drain left uneven replica counts](bugs/drain-left-uneven-replica-counts.md)
 - [A shard's members differed after the last bucket of a level](bugs/level-padding-differed-between-members.md)
 - [A restore dropped levels of the index without a report](bugs/restore-dropped-levels-silently.md)
+- [Repeated commands excluded a new device](bugs/attaches-excluded-a-new-device.md)
+- [A lost shard kept `up` from starting a kept pool](bugs/lost-shard-blocked-up.md)
+- [The pool reported redundancy while etcd had two voters](bugs/redundancy-without-etcd-quorum.md)
 
 ## Leases and fences
 
