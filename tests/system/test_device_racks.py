@@ -51,6 +51,7 @@ def test_one_device_is_reported_without_redundancy(make_rack):
     status = make_rack(1, "16MiB", transport="tcp").get_status()
     assert status["devices"] == [{"id": 0, "state": "serving", "pid": status["pool"]["pid"]}]
     assert status["pool"]["is_redundant"] is False
+    assert status["pool"]["has_two_copies"] is False
 
 
 @pytest.mark.parametrize("device_count", [2, 3])
@@ -105,7 +106,8 @@ def test_lost_shards_are_named_and_no_key_is_absent(make_rack, tmp_path):
         inject_device_fault(rack, "erase", device)
     rack.run_command("fault", "restart", "--pool")
     lost_shards = wait_until(lambda: get_status(rack)["pool"]["lost_shards"])
-    assert not get_status(rack)["pool"]["is_redundant"]
+    pool_status = get_status(rack)["pool"]
+    assert not pool_status["is_redundant"] and not pool_status["has_two_copies"]
 
     def names_lost_shard(result):
         return result.returncode == EXIT_CORRUPT and any(
