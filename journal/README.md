@@ -241,6 +241,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [An orderly stop left the pool file marked as in use](bugs/stop-left-pool-file-in-use.md)
 - [`sudo down` left a user's pool file marked as in use](bugs/sudo-down-left-pool-file-in-use.md)
 - [A torn copy was served at the original path](bugs/torn-copy-at-the-original-path.md)
+- [`check` hung on a damaged node count](bugs/check-hung-after-resize-word-damage.md)
 
 ## The native back end and its hosts
 

@@ -130,6 +130,8 @@ bool LeaseScanner::load_records() {
       return true;
     }
     raise_node_count(port_, layout_);
+    if (port_.get_incarnation() == Incarnation::none && node_count_ == layout_.get_node_count())
+      return true;
   }
 }
 

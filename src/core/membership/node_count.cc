@@ -28,8 +28,11 @@ void raise_node_count(Port& port, const Layout& layout, std::uint64_t node_count
     if (stored_count >= node_count) return layout.adopt_size_word(SizeWord::node_count, word);
     const std::uint64_t count =
         stored_count ? node_count : std::max(node_count, count_used_node_ids(port, layout));
-    std::ignore =
-        port.compare_exchange(offset, word, encode_size_word(SizeWord::node_count, count));
+    const std::uint64_t next_word = encode_size_word(SizeWord::node_count, count);
+    // An inspector cannot repair the word.
+    if (port.get_incarnation() == Incarnation::none)
+      return layout.adopt_size_word(SizeWord::node_count, next_word);
+    std::ignore = port.compare_exchange(offset, word, next_word);
   } while (port.is_attached());
 }
 
