@@ -196,6 +196,30 @@ TEST_F(InterleavingTest, TransactionsThatOnlyReadEachOthersKeysAreSerialized) {
   }
 }
 
+// The other node increments `b` while it holds the key `lock`.
+TEST_F(InterleavingTest, WatchOfAnAbsentKeyLosesNoUpdate) {
+  std::set<std::string> outcomes;
+  run_at_each_step(
+      {"SET b 0"}, {"WATCH lock", "GET b", "MULTI", "SET b 10", "EXEC"},
+      [&](Link&) { run_on_other_node({"SET lock 1", "INCR b", "DEL lock"}); },
+      [&](const std::string& replies) {
+        outcomes.insert(replies + ", " + run_on_other_node({"GET b"}));
+      });
+  EXPECT_THAT(outcomes, testing::UnorderedElementsAre(
+                            "+OK 1 +OK +QUEUED +OK, 10", "+OK 0 +OK +QUEUED +OK, 11",
+                            "+OK 0 +OK +QUEUED nil, 1", "+OK 1 +OK +QUEUED nil, 1"));
+}
+
+TEST_F(InterleavingTest, WatchesOfOneAbsentKeyDoNotAbortEachOther) {
+  run_at_each_step(
+      {}, {"WATCH a", "MULTI", "SET b 1", "EXEC"},
+      [&](Link&) { run_on_other_node({"WATCH a", "UNWATCH", "WATCH a"}); },
+      [&](const std::string& replies) {
+        EXPECT_EQ(replies, "+OK +OK +QUEUED +OK");
+        EXPECT_EQ(run_on_other_node({"MULTI", "SET c 1", "EXEC"}), "+OK +QUEUED +OK");
+      });
+}
+
 TEST_F(InterleavingTest, ConcurrentIncrementsAreAllCounted) {
   run_at_each_step(
       {}, {"INCR a", "INCR a"}, [&](Link&) { run_on_other_node({"INCRBY a 10"}); },

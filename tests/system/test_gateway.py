@@ -225,15 +225,6 @@ def test_thread_of_a_tenant_without_connections_ends(gateway):
     assert gateway.get_metric("buffer_bytes") == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="An absent key has no version.")
-def test_watch_notices_an_absent_key_that_is_inserted_and_erased(gateway):
-    watcher, writer = gateway.connect(), gateway.connect(node=1)
-    watcher.call("WATCH", "a")
-    writer.run_pipeline([("SET", "a", 1), ("DEL", "a")])
-    run_transaction(watcher, [("SET", "b", 1)])
-    assert writer.call("EXISTS", "b") == 0
-
-
 @pytest.mark.parametrize("initial_commands, commands", [
     ([], [("SET", "a", 1), ("DEL", "a"), ("SET", "a", 1)]),
     ([("SET", "a", 1)], [("DEL", "a"), ("SET", "a", 1)]),

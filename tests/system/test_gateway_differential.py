@@ -130,7 +130,8 @@ def test_watches_of_two_connections_behave_as_in_redis(servers):
     for index in range(3000):
         key = generator.choice(["a", "b", "c"])
         command = generator.choice([["WATCH", key], ["SET", key, index], ["INCR", key],
-                                    ["GET", key], ["MULTI"], ["EXEC"], ["EXEC"], ["UNWATCH"]])
+                                    ["DEL", key], ["DEL", key], ["GET", key], ["MULTI"], ["EXEC"],
+                                    ["EXEC"], ["UNWATCH"]])
         actual, expected = generator.choice(pairs)
         assert actual.call(*command) == expected.call(*command), (index, command)
 

@@ -1,5 +1,6 @@
 #include "core/index/index_writer.h"
 
+#include "core/base/placeholder.h"
 #include "core/index/tentative_insert.h"
 
 namespace rackpool {
@@ -170,7 +171,7 @@ bool IndexWriter::has_expired_occupant(const Attempt& attempt) {
   if (attempt.expiry == ExpiryTime::never) return false;
   // The clock may take a round trip.
   budget_.start_timer();
-  return clock_.has_expired(attempt.expiry);
+  return clock_.has_expired(remove_placeholder_bit(attempt.expiry));
 }
 
 bool IndexWriter::is_key_lost(const Attempt& attempt) const {
@@ -203,6 +204,11 @@ bool IndexWriter::is_key_lost(const Attempt& attempt) const {
     const bool has_expired = has_expired_occupant(attempt);
     if (has_expired != commit.needs_expired_version)
       return has_expired ? Outcome::expired : Outcome::not_found;
+    if (is_placeholder(attempt.expiry) && !has_expired && commit.expected != attempt.version) {
+      if (is_erase) return Outcome::not_found;
+      return commit.expected == kAbsent && !sees_placeholders_ ? Outcome::planned
+                                                               : Outcome::conflict;
+    }
   }
   if (attempt.is_insert() && (is_erase || commit.expected)) {
     if (is_key_lost(attempt)) return Outcome::lost;
@@ -258,6 +264,7 @@ void IndexWriter::check_conditions(std::span<Commit* const> commits) {
     find_occupant(attempt);
     if (!attempt.version || attempt.version == commit.expected || has_expired_occupant(attempt))
       continue;
+    if (commit.expected == kAbsent && is_placeholder(attempt.expiry)) continue;
     // A key that seems absent may be behind a marker, or lost.
     if (attempt.is_insert() &&
         (match_key_tag(get_words(attempt), commit.probe.tag | Slot::kTentativeTag) != 0 ||

@@ -107,6 +107,8 @@ class IndexWriter {
   [[nodiscard]] Commit::Outcome try_commit_transaction(std::span<Commit* const> commits,
                                                        bool may_abort, Epoch epoch, bool is_urgent);
   [[nodiscard]] bool supersedes_writes() const { return supersedes_writes_; }
+  // Afterwards a key with a placeholder no longer has the expected version kAbsent.
+  void enable_placeholders() { sees_placeholders_ = true; }
   // As Transaction::take_pause.
   [[nodiscard]] bool take_pause() { return transaction_.take_pause(); }
 
@@ -210,6 +212,7 @@ class IndexWriter {
   Runtime& runtime_;
   PoolClock& clock_;
   bool supersedes_writes_;
+  bool sees_placeholders_ = false;
   const DamageReporter& damage_;
   // An import may set it before the first commit.
   const std::optional<InsertPlan>& insert_plan_;

@@ -1,6 +1,7 @@
 #include "core/node/expiry_job.h"
 
 #include "core/base/checked_optional.h"
+#include "core/base/placeholder.h"
 #include "core/index/value_scanner.h"
 #include "core/node/member.h"
 #include "core/node/session_writer.h"
@@ -112,7 +113,7 @@ bool ExpiryJob::sweep_values() {
   const ExpiryTime time = member_.clock.confirm_time(ExpiryTime::never);
   sweep.expired_keys.clear();
   for (const ScanEntry& entry : entries) {
-    const ExpiryTime expiry = entry.info.expiry;
+    const ExpiryTime expiry = remove_placeholder_bit(entry.info.expiry);
     if (expiry == ExpiryTime::never) continue;
     if (expiry <= time) {
       sweep.expired_keys.push_back(entry.key);

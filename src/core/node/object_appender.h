@@ -1,6 +1,7 @@
 // Gives a session's writes their versions and their blocks, and counts discarded blocks as garbage.
 #pragma once
 
+#include "core/base/placeholder.h"
 #include "core/base/placement_hint.h"
 #include "core/index/index_writer.h"
 #include "core/index/object_writer.h"
@@ -8,6 +9,8 @@
 #include "rackpool/session.h"
 
 namespace rackpool {
+
+static_assert(add_placeholder_bit(kMaxValueExpiry) == kMaxExpiry);
 
 struct TenantAccount;
 
@@ -48,7 +51,7 @@ class ObjectAppender {
     new (&commit.probe) Probe(layout_, kind, key, hasher.hash_key(key));
     ObjectHeader& header = publish.header;
     header.set_fields(key, value.size(), port_.get_incarnation(), !expected);
-    publish.expiry = std::min(expiry, kMaxExpiry);
+    publish.expiry = std::min(expiry, max_expiry_);
     if (expiry != ExpiryTime::never) header.set_expiry(publish.expiry);
     header.sequence = take_sequence_number();
     RACKPOOL_EVENT(publish_prepared, header.sequence);
@@ -58,6 +61,9 @@ class ObjectAppender {
     commit.expected = expected;
     commit.outcome = Commit::Outcome::retry;
   }
+
+  // Without it, an expiry with kPlaceholderBit is a distant time.
+  void enable_placeholders() { max_expiry_ = kMaxExpiry; }
 
   // Returns the longest run at the start of `publishes`, which is not empty.
   [[nodiscard]] PublishRun find_run(std::span<Publish> publishes) const;
@@ -118,6 +124,7 @@ class ObjectAppender {
   const std::uint64_t lease_tick_count_;
   Appender appender_;
   ObjectWriter objects_;
+  ExpiryTime max_expiry_ = kMaxValueExpiry;
   std::uint64_t next_sequence_ = 0;
   std::uint64_t end_sequence_ = 0;
   // Blocks that were unlinked, or will never be linked.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/base/placeholder.h"
 #include "core/index/absence_validator.h"
 #include "core/index/batch_validator.h"
 #include "core/node/access.h"
@@ -30,6 +31,14 @@ void clear_outputs(std::span<const Lookup> lookups) {
     if (!lookup.result || lookup.offset >= lookup.result->size) continue;
     std::fill_n(lookup.output.begin(),
                 std::min(lookup.output.size(), lookup.result->size - lookup.offset), std::byte{0});
+  }
+}
+
+void hide_placeholders(std::span<Lookup> lookups) {
+  for (Lookup& lookup : lookups) {
+    if (!lookup.result || !is_placeholder(lookup.result->expiry)) continue;
+    clear_outputs({&lookup, 1});
+    lookup.result = make_error(ErrorCode::not_found);
   }
 }
 
@@ -108,13 +117,20 @@ void SessionState::begin_read() {
   return end_lookups(lookups, is_complete);
 }
 
-Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
-                             std::span<FoundObject> found) {
+[[gnu::always_inline]] inline Status SessionState::read_unexpired_objects(
+    ObjectKind kind, std::span<Lookup> lookups, std::span<FoundObject> found,
+    bool shows_placeholders) {
   Status status = read_objects(kind, lookups, found);
   if (reader_.take_found_expiry() && status) [[unlikely]] {
     status = erase_expired_values(lookups, [&] { return read_objects(kind, lookups, found); });
+    if (!shows_placeholders) hide_placeholders(lookups);
   }
   return status;
+}
+
+Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
+                             std::span<FoundObject> found) {
+  return read_unexpired_objects(kind, lookups, found, /*shows_placeholders=*/false);
 }
 
 Status SessionState::erase_expired_values(std::span<Lookup> lookups,
@@ -122,7 +138,7 @@ Status SessionState::erase_expired_values(std::span<Lookup> lookups,
   // Each repetition needs a write of a value that has already expired, or damage.
   constexpr int kMaxRepetitionCount = 64;
   const auto get_expiry = [](const Lookup& lookup) {
-    return lookup.result ? lookup.result->expiry : ExpiryTime::never;
+    return lookup.result ? remove_placeholder_bit(lookup.result->expiry) : ExpiryTime::never;
   };
   const ExpiryTime upper_bound = member_->clock.get_upper_bound();
   ExpiryTime time = ExpiryTime::never;
@@ -151,9 +167,10 @@ Status SessionState::erase_expired_entries(std::span<const ScanEntry> entries,
   unexpired_entries.clear();
   std::vector<Key> keys;
   for (const ScanEntry& entry : entries) {
-    if (entry.info.expiry <= start_time && member_->clock.has_expired(entry.info.expiry)) {
+    const ExpiryTime expiry = remove_placeholder_bit(entry.info.expiry);
+    if (expiry <= start_time && member_->clock.has_expired(expiry)) {
       keys.push_back(entry.key);
-    } else {
+    } else if (!is_placeholder(entry.info.expiry)) {
       unexpired_entries.push_back(entry);
     }
   }
@@ -212,20 +229,34 @@ Status SessionState::erase_expired_entries(std::span<const ScanEntry> entries,
                      is_complete && (is_pass_valid(pass, earlier_counts) || repeat_batch(lookups)));
 }
 
-Status SessionState::get_batch(std::span<Lookup> lookups) {
-  if (lookups.size() <= 1) return look_up(ObjectKind::value, lookups);
+[[gnu::always_inline]] inline Status SessionState::read_unexpired_batch(std::span<Lookup> lookups,
+                                                                        bool shows_placeholders) {
   Status status = read_batch(lookups);
   if (reader_.take_found_expiry() && status) [[unlikely]] {
     status = erase_expired_values(lookups, [&] { return read_batch(lookups); });
+    if (!shows_placeholders) hide_placeholders(lookups);
   }
+  return status;
+}
+
+Status SessionState::get_batch(std::span<Lookup> lookups) {
+  if (lookups.size() <= 1) return look_up(ObjectKind::value, lookups);
+  return read_unexpired_batch(lookups, /*shows_placeholders=*/false);
+}
+
+Status SessionState::get_snapshot(std::span<Lookup> lookups) {
+  Status status = get_snapshot_with_placeholders(lookups);
+  hide_placeholders(lookups);
   return status;
 }
 
 // A valid pass has found the atomic versions that its keys had when it began. So have the other
 // versions that the previous pass has found too. AbsenceValidator covers the absent keys.
-Status SessionState::get_snapshot(std::span<Lookup> lookups) {
-  RACKPOOL_TRY(get_batch(lookups));
-  if (lookups.size() <= 1) return {};
+Status SessionState::get_snapshot_with_placeholders(std::span<Lookup> lookups) {
+  if (lookups.size() <= 1)
+    return read_unexpired_objects(ObjectKind::value, lookups, {}, /*shows_placeholders=*/true);
+  const auto read_keys = [&] { return read_unexpired_batch(lookups, /*shows_placeholders=*/true); };
+  RACKPOOL_TRY(read_keys());
   AbsenceValidator absences(member_->port, member_->layout, member_->runtime, lookups,
                             known_stripes_);
   RetryLimit limit(member_->runtime, member_->layout, sections_);
@@ -233,7 +264,7 @@ Status SessionState::get_snapshot(std::span<Lookup> lookups) {
   while (true) {
     const std::uint64_t previous_digest = reader_.get_trace().get_plain_digest();
     clear_outputs(lookups);
-    RACKPOOL_TRY(get_batch(lookups));
+    RACKPOOL_TRY(read_keys());
     const AbsenceValidator::Outcome outcome = absences.validate_pass();
     if (!member_->port.confirm_round_trips()) return end_lookups(lookups, /*is_complete=*/false);
     const bool is_unchanged = reader_.get_trace().get_plain_digest() == previous_digest &&
@@ -291,6 +322,14 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
     pause.end_pause();
     return is_complete;
   }
+}
+
+void Access::enable_placeholders(Session& session) {
+  get_state(session).get_writer().enable_placeholders();
+}
+
+Status Access::get_snapshot_with_placeholders(Session& session, std::span<Lookup> lookups) {
+  return get_state(session).get_snapshot_with_placeholders(lookups);
 }
 
 void Access::begin_import(Session& session) {

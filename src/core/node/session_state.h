@@ -34,6 +34,8 @@ class SessionState : public ProcessLocalState<SessionState> {
 
   [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
   [[nodiscard]] Status get_snapshot(std::span<Lookup> lookups);
+  // The same, but it returns placeholders as values.
+  [[nodiscard]] Status get_snapshot_with_placeholders(std::span<Lookup> lookups);
   // As `get_batch`, but the lookups may see a part of a transaction. The objects in `found` stay
   // readable while an outer section is open.
   [[nodiscard]] Status look_up(ObjectKind kind, std::span<Lookup> lookups,
@@ -43,13 +45,17 @@ class SessionState : public ProcessLocalState<SessionState> {
   // Reads a range of an object that the open section has found.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
   // Erases those of a scan's `entries` that had expired at `start_time`, before they were read, and
-  // copies the others to `unexpired_entries`.
+  // copies the others, except placeholders, to `unexpired_entries`.
   [[nodiscard]] Status erase_expired_entries(std::span<const ScanEntry> entries,
                                              ExpiryTime start_time,
                                              std::vector<ScanEntry>& unexpired_entries);
 
  private:
-  // As `get_batch` and `look_up`, but they also return values that have expired.
+  // As `get_batch` and `look_up`, but they return placeholders as values if `shows_placeholders`.
+  Status read_unexpired_batch(std::span<Lookup> lookups, bool shows_placeholders);
+  Status read_unexpired_objects(ObjectKind kind, std::span<Lookup> lookups,
+                                std::span<FoundObject> found, bool shows_placeholders);
+  // As `get_batch` and `look_up`, but they also return placeholders and expired values.
   Status read_batch(std::span<Lookup> lookups);
   Status read_objects(ObjectKind kind, std::span<Lookup> lookups, std::span<FoundObject> found);
   // Erases the expired values that `lookups` have found, and calls `repeat` until they find none.

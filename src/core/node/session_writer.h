@@ -40,6 +40,11 @@ class SessionWriter {
                                             PlacementHint hint);
   [[nodiscard]] Status erase_page(const Key& key);
 
+  // As in Access.
+  void enable_placeholders() {
+    objects_.enable_placeholders();
+    index_.enable_placeholders();
+  }
   // As in Committer.
   void finish_deferred_wait() { committer_.finish_deferred_wait(); }
 

@@ -10,7 +10,7 @@
 
 namespace rackpool::gateway {
 
-// The version of each key at its first WATCH.
+// The version of each key at its first WATCH; see watches.h.
 using WatchedKeys = std::map<std::string, Version, std::less<>>;
 
 // The commands between MULTI and EXEC.
@@ -47,10 +47,6 @@ struct Client {
     input.consume(bytes);
     has_request = input.get_size() != 0;
   }
-  void clear_watches() {
-    watched_keys.clear();
-    watched_bytes = 0;
-  }
   // The reply follows all earlier ones, and no further request is executed.
   void close_with_error(std::string_view text) {
     make_reply_writer().add_error(text);
@@ -71,6 +67,7 @@ struct Client {
   std::optional<CommandQueue> queue;
   WatchedKeys watched_keys;
   std::size_t watched_bytes = 0;
+  bool has_failed_watch = false;
 
   const std::uint64_t id;
   std::string name;

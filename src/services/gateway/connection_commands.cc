@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "services/gateway/command.h"
+#include "services/gateway/watches.h"
 
 namespace rackpool::gateway {
 namespace {
@@ -38,7 +39,7 @@ bool authenticate_client(Call& call, std::string_view tenant_name, std::string_v
     client.connection_charge = std::move(charge);
     client.buffer_charge = Charge(tenant->buffer_bytes);
     client.tenant = std::move(tenant);
-    client.clear_watches();
+    release_watches(client, call.store);
   }
   client.token = hash;
   call.store.expire_tokens();

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include "core/base/parallel.h"
+#include "services/gateway/watches.h"
 
 namespace rackpool::gateway {
 namespace {
@@ -182,6 +183,7 @@ bool EventLoop::finish_turn(Entry& entry) {
   Connection& connection = *entry.connection;
   if (!connection.is_finished()) sent_bytes_ += connection.send_replies();
   if (connection.is_finished()) {
+    release_watches(connection.get_client(), store_);
     remove_entry(entry);
     return false;
   }
@@ -226,6 +228,7 @@ void EventLoop::enforce_buffer_share() {
       return;
     drop_connection(largest, "OOM the tenant is at its share of gateway.max_buffer_size");
     std::erase(active_entries_, &largest);
+    release_watches(largest.connection->get_client(), store_);
     remove_entry(largest);
   }
 }

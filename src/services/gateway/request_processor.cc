@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "services/gateway/watches.h"
+
 namespace rackpool::gateway {
 namespace {
 
@@ -23,12 +25,12 @@ void refuse_request(Client& client, std::string_view error) {
 }
 
 // As in Redis, a refused EXEC ends the transaction.
-void abort_exec(Client& client, std::string_view error) {
+void abort_exec(Client& client, TenantStore& store, std::string_view error) {
   if (error.starts_with("ERR ")) error.remove_prefix(4);
   client.make_reply_writer().add_error(
       fmt::format("EXECABORT Transaction discarded because of: {}", error));
   client.queue.reset();
-  client.clear_watches();
+  release_watches(client, store);
 }
 
 }  // namespace
@@ -165,7 +167,7 @@ void RequestProcessor::execute_request(Client& client, std::string_view input) {
   Call call{parser_.get_arguments(), client, store_, client.make_reply_writer()};
   const Command* const command = find_command(call.arguments[0]);
   if (const std::string error = check_request(client, command, call.arguments); !error.empty()) {
-    command != nullptr && command->name == "exec" ? abort_exec(client, error)
+    command != nullptr && command->name == "exec" ? abort_exec(client, store_, error)
                                                   : refuse_request(client, error);
   } else if (client.queue && command->kind != Kind::control && command->kind != Kind::handshake) {
     queue_request(client, *client.queue, call.arguments);

@@ -1,6 +1,7 @@
 #include "services/gateway/tenant_store.h"
 
 #include "core/base/errors.h"
+#include "core/node/access.h"
 
 namespace rackpool::gateway {
 
@@ -12,6 +13,7 @@ Result<std::vector<TokenHash>> TenantStore::read_tokens(std::string_view tenant)
     session_.reset();
   }
   RACKPOOL_ASSIGN(session, node_.open_session(Duration()));
+  detail::Access::enable_placeholders(session);
   return load_tokens(session_.emplace(std::move(session)), tenant);
 }
 

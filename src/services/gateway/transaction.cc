@@ -2,6 +2,8 @@
 
 #include "core/base/backoff.h"
 #include "core/base/errors.h"
+#include "core/base/placeholder.h"
+#include "core/node/access.h"
 
 namespace rackpool::gateway {
 namespace {
@@ -63,6 +65,14 @@ Version Transaction::find_version(std::string_view key) {
   return get_entry(key).version;
 }
 
+std::optional<Transaction::Value> Transaction::find_placeholder(std::string_view key) {
+  read_entry(key, false);
+  Entry& entry = get_entry(key);
+  needs_load_ |= entry.buffer_bytes < kPlaceholderBytes;
+  entry.buffer_bytes = std::max(entry.buffer_bytes, kPlaceholderBytes);
+  return entry.placeholder;
+}
+
 void Transaction::put_value(std::string_view key, Value value) {
   Entry& entry = get_entry(key);
   entry.is_written = true;
@@ -76,6 +86,8 @@ bool Transaction::erase_value(std::string_view key) {
   entry.written.reset();
   return true;
 }
+
+void Transaction::erase_placeholder(std::string_view key) { get_entry(key).is_written = true; }
 
 std::string_view Transaction::keep_bytes(std::string bytes) {
   reply_bytes_ += sizeof(std::string) + bytes.size();
@@ -122,16 +134,18 @@ Status Transaction::load_entries() {
       lookups.push_back({store_.make_key(entry.key), space.first(entry.buffer_bytes)});
       space = space.subspan(entry.buffer_bytes);
     }
-    RACKPOOL_TRY(session_->get_snapshot(lookups));
+    RACKPOOL_TRY(detail::Access::get_snapshot_with_placeholders(*session_, lookups));
     auto lookup = lookups.begin();
     for (Entry& entry : entries_) {
       if (!entry.is_read) continue;
       auto& [key, output, offset, result] = *lookup++;
       entry.stored.reset();
+      entry.placeholder.reset();
       entry.version = kAbsent;
       if (has_error(result, ErrorCode::not_found)) continue;
       RACKPOOL_TRY(result);
-      entry.stored = Value{to_text(output).substr(0, result->size), result->expiry};
+      (is_placeholder(result->expiry) ? entry.placeholder : entry.stored) =
+          Value{to_text(output).substr(0, result->size), result->expiry};
       entry.version = result->version;
       if (!entry.needs_bytes || result->size <= output.size()) continue;
       // A value that keeps growing causes few repetitions.
@@ -151,13 +165,15 @@ Status Transaction::commit_entry(const Entry& entry) {
         .map([](Version) {});
   }
   Status status = session_->erase(key, expected);
-  if (!has_error(status, ErrorCode::not_found)) return status;
-  return entry.stored ? make_error(ErrorCode::conflict) : Status();
+  return has_error(status, ErrorCode::not_found) ? make_error(ErrorCode::conflict) : status;
 }
 
 Status Transaction::commit_writes() {
   if (std::ranges::none_of(entries_, &Entry::is_written)) return {};
-  if (entries_.size() == 1) return commit_entry(entries_[0]);
+  // After a put and an erase of a key without a known version, only a tombstone replaces any
+  // placeholder.
+  if (entries_.size() == 1 && (entries_[0].written || entries_[0].version != kAbsent))
+    return commit_entry(entries_[0]);
   if (entries_.size() > kMaxAtomicWriteCount) {
     return make_error(
         ErrorCode::invalid_argument,

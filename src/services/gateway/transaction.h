@@ -20,6 +20,8 @@ class Transaction {
     ExpiryTime expiry = ExpiryTime::never;
   };
 
+  static constexpr std::size_t kPlaceholderBytes = 16;
+
   explicit Transaction(TenantStore& store)
       : store_(store), charge_(store.get_tenant().buffer_bytes) {}
 
@@ -32,12 +34,16 @@ class Transaction {
   [[nodiscard]] std::optional<Value> find_value(std::string_view key);
   // Returns nullopt for an absent key. Neither of these two loads the value's bytes.
   [[nodiscard]] std::optional<ExpiryTime> find_expiry(std::string_view key);
-  // As before the first write of `run`.
+  // Both are as before the first write of `run`. The version may be that of a placeholder.
   [[nodiscard]] Version find_version(std::string_view key);
+  [[nodiscard]] std::optional<Value> find_placeholder(std::string_view key);
+  // Whether this run has read a key that is not loaded, and so will be repeated.
+  [[nodiscard]] bool needs_load() const { return needs_load_; }
   // The bytes of `key` and `value` must outlive `run_commands`, or come from `keep_bytes`.
   void put_value(std::string_view key, Value value);
   // Returns whether the key had a value.
   bool erase_value(std::string_view key);
+  void erase_placeholder(std::string_view key);
   [[nodiscard]] std::string_view keep_bytes(std::string bytes);
   [[nodiscard]] ExpiryTime compute_expiry(Duration time_to_live);
   [[nodiscard]] Duration get_time_to_live(ExpiryTime expiry);
@@ -50,6 +56,7 @@ class Transaction {
     bool needs_bytes = false;
     // Set by a load.
     std::optional<Value> stored;
+    std::optional<Value> placeholder;
     Version version = kAbsent;
     std::size_t buffer_bytes = 0;
     // Of the current run. `written` is empty for an erase.

@@ -1,12 +1,10 @@
 // MULTI, EXEC, DISCARD, WATCH and UNWATCH.
 
 #include "services/gateway/command.h"
+#include "services/gateway/watches.h"
 
 namespace rackpool::gateway {
 namespace {
-
-// Estimates a node of WatchedKeys.
-constexpr std::size_t kWatchOverheadBytes = 96;
 
 void execute_multi(Call& call) {
   if (call.client.queue) return call.reply.add_error("ERR MULTI calls can not be nested");
@@ -17,15 +15,13 @@ void execute_multi(Call& call) {
 void execute_discard(Call& call) {
   if (!call.client.queue) return call.reply.add_error("ERR DISCARD without MULTI");
   call.client.queue.reset();
-  call.client.clear_watches();
+  release_watches(call.client, call.store);
   call.reply.add_ok();
 }
 
 void execute_queue(Call& call, const CommandQueue& queue) {
   const auto begin_replies = [&](Call& run) {
-    bool has_change = false;
-    for (const auto& [key, version] : run.client.watched_keys)
-      has_change |= run.transaction->find_version(key) != version;
+    const bool has_change = has_watch_changed(run.client, *run.transaction);
     has_change ? run.reply.add_null_array() : run.reply.begin_array(queue.command_count);
     return !has_change;
   };
@@ -42,30 +38,22 @@ void execute_exec(Call& call) {
     execute_queue(call, *call.client.queue);
   }
   call.client.queue.reset();
-  call.client.clear_watches();
+  release_watches(call.client, call.store);
 }
 
 void execute_watch(Call& call) {
   Client& client = call.client;
   if (client.queue) return call.reply.add_error("ERR WATCH inside MULTI is not allowed");
-  const Arguments keys = call.arguments.subspan(1);
-  std::vector<Version> versions(keys.size());
-  Transaction transaction(call.store);
-  const Status status = transaction.run_commands([&] {
-    std::ranges::transform(keys, versions.begin(),
-                           [&](std::string_view key) { return transaction.find_version(key); });
-  });
-  if (!status) return call.fail_with_error(status.error());
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    if (client.watched_keys.try_emplace(std::string(keys[index]), versions[index]).second)
-      client.watched_bytes += keys[index].size() + kWatchOverheadBytes;
+  for (const std::string_view key : call.arguments.subspan(1)) {
+    if (const Status status = add_watch(client, call.store, key); !status)
+      return call.fail_with_error(status.error());
   }
   call.reply.add_ok();
 }
 
 // After MULTI it has no effect, since EXEC checks the watches first.
 void execute_unwatch(Call& call) {
-  if (!call.client.queue) call.client.clear_watches();
+  if (!call.client.queue) release_watches(call.client, call.store);
   call.reply.add_ok();
 }
 
