@@ -1,4 +1,7 @@
 // Cleaning in a pool whose only spare segments are the reserve.
+#include <gtest/gtest-spi.h>
+
+#include "core/fabric/transport/native/mailbox_server.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"
@@ -20,6 +23,10 @@ class CleaningReserveTest : public RackFixture {
     create_rack({.pool_bytes = segment_count * kLargeSegmentBytes,
                  .segment_bytes = kLargeSegmentBytes,
                  .tenant_quota_percent = 100});
+    fill_segments(segment_count, victim_count, erase_interval, free_count);
+  }
+  void fill_segments(std::size_t segment_count, std::size_t victim_count,
+                     std::size_t erase_interval, std::size_t free_count) {
     {
       Node node = join_node(2);
       Session session = get_or_throw(node.open_session());
@@ -96,6 +103,38 @@ class CleaningReserveTest : public RackFixture {
     expect_consistent();
   }
 
+  // Node 1 opens the whole reserve, and is revoked while none of its threads runs.
+  void revoke_holder_of_the_reserve(bool is_native) {
+    get_or_throw(
+        create_pool(directory_ / "pool", {.pool_bytes = kMinSegmentCount * kLargeSegmentBytes,
+                                          .node_count = 4,
+                                          .segment_bytes = kLargeSegmentBytes,
+                                          .tenant_quota_percent = 100,
+                                          .renew_deadline = 30s,
+                                          .is_native = is_native}));
+    if (is_native) {
+      server_ = get_or_throw(
+          native::open_system_host(directory_ / "pool").and_then(native::MailboxServer::start));
+    }
+    ASSERT_NO_FATAL_FAILURE(fill_segments(kMinSegmentCount, 2, 4, 0));
+    Member& holder = get_member();
+    holder.membership.stop();
+    holder.recovery.stop();
+    holder.audit.stop();
+    holder.sealing.stop();
+    holder.cleaning.stop();
+    Member& fencer = detail::Access::get_state(sessions_[0]).get_member();
+    fencer.port.revoke({{holder.port.get_incarnation()}});
+    fencer.recovery.request_recovery();
+    ASSERT_EQ(get_status().nodes[1].is_quarantined, is_native);
+  }
+  // Inside a read section, it asks for cleaning but does not wait for it.
+  bool try_put() {
+    const ReadSection section = sessions_[0].begin_read();
+    return put_value(sessions_[0], 1).has_value();
+  }
+
+  std::unique_ptr<native::MailboxServer> server_;
   std::vector<Node> nodes_;
   std::vector<Session> sessions_;
   SegmentSample victims_;
@@ -169,6 +208,18 @@ TEST_F(CleaningReserveTest, VictimWithLinkedCopiesCannotBeReopened) {
 TEST_F(CleaningReserveTest, PutsSucceedWhileAPausedCleanerHoldsItsDestination) {
   ASSERT_NO_FATAL_FAILURE(create_victims(8, 1, 4, count_reserved_segments(8)));
   interrupt_cleaning(/*has_linked_copies=*/false, [this] { expect_accepted_puts(4); });
+}
+
+TEST_F(CleaningReserveTest, PutSucceedsAfterAFenceOfTheReservesHolder) {
+  ASSERT_NO_FATAL_FAILURE(revoke_holder_of_the_reserve(/*is_native=*/false));
+  EXPECT_TRUE(wait_until([this] { return try_put(); }, 60s));
+}
+
+// A known issue.
+TEST_F(CleaningReserveTest, PutSucceedsWhileTheReserveIsQuarantined) {
+  ASSERT_NO_FATAL_FAILURE(revoke_holder_of_the_reserve(/*is_native=*/true));
+  const bool is_saved = wait_until([this] { return try_put(); }, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
 }
 
 TEST_F(CleaningReserveTest, PutsSucceedAfterErasesInTheSmallestPool) {

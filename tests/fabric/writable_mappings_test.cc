@@ -1,5 +1,6 @@
 // What a node's stray stores can reach on the back ends that map the pool.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <set>
@@ -82,6 +83,25 @@ TEST_P(WritableMappingsTest, OnlyTheOwnRequestAreaAndTheSharedHintsAreWritable) 
     if (count_writable_addresses(pool_.get_path(), page) != 0) pages.insert(page);
   }
   EXPECT_EQ(pages, expected);
+}
+
+// A known issue. A device with 2 MiB pages makes a whole page writable. On `file`, a process keeps
+// its mapping until it notices its revocation.
+TEST_P(WritableMappingsTest, NoOtherIncarnationCanStoreIntoARequestArea) {
+  const std::uint64_t area = layout_.get_request_area(NodeId{1});
+  if (GetParam()) {
+    const std::uint64_t other_area = layout_.get_request_area(NodeId{0});
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(area / kHugePageBytes, other_area / kHugePageBytes),
+                            "other_area");
+    return;
+  }
+  const TestPort fencer(*fabric_, runtime_, 0);
+  const TestPort revoked(*fabric_, runtime_, 1);
+  fencer->revoke({{revoked.get_incarnation()}});
+  const TestPort successor(*fabric_, runtime_, 1);
+  const int mapping_count = count_writable_addresses(pool_.get_path(), area);
+  ASSERT_GE(mapping_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mapping_count, 1), "mapping_count");
 }
 
 // The stored word is random or one that the same address has held, so old requests are replayed.

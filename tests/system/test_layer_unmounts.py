@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from container_fixtures import create_registry, list_host_mounts, requires_containers  # noqa: F401
+from expected_failures import PromiseViolation, expect_promise
 from image_builder import build_image
 from rack_driver import wait_until
 from test_layer_mounts import ID_MAP_LABELS, MOUNT_POINT_POLL_SOURCE, preload_library, unpack_image
@@ -98,6 +99,26 @@ def test_node_starts_beside_an_unused_mount_that_it_cannot_rename(make_rack, reg
         fault_file.unlink()
     rack.inject_fault("restart", 0)
     assert str(unused_root) not in list_host_mounts(rack)
+
+
+@pytest.mark.xfail(raises=PromiseViolation, strict=True,
+                   reason="A start must rename a lost mount before it unmounts that.")
+def test_node_starts_beside_a_lost_mount_that_it_cannot_rename(make_rack, registry, tmp_path,
+                                                               monkeypatch):
+    """A btrfs with full metadata refuses every rename."""
+    preload_library(FULL_DISK_SOURCE, tmp_path, monkeypatch)
+    monkeypatch.setenv("FAULT_PATTERN", "*.old")
+    rack = make_rack(nodes=1)
+    rack.mount_image(registry.push_image("data", build_image([{"data": b"text"}])))
+    kill_node_and_keeper(rack)
+    fault_file = rack.directory / "nodes/0/mount/fault"
+    fault_file.touch()
+    try:
+        restart = rack.run_command("fault", "restart", node=0, check=False)
+    finally:
+        fault_file.unlink()
+    assert restart.returncode == 0 or "before its unmount: No space left" in rack.read_log(0)
+    expect_promise(restart.returncode == 0, restart.stderr)
 
 
 def test_down_removes_the_mounts_that_it_cannot_rename(make_rack, registry, tmp_path, monkeypatch):
