@@ -1,61 +1,26 @@
-"""A joining member never raises the quorum of the private etcd cluster."""
+"""No step of a change of the private etcd cluster lets one failure cost the quorum."""
 
-import json
-import os
-import shutil
-import ssl
-import urllib.request
+from contextlib import contextmanager
 
 import pytest
 
-from device_fixtures import inject_device_fault, start_devices, wait_for_repair
+from device_fixtures import (assert_values, get_status, inject_device_fault, needs_library,
+                             put_values, run_clients, start_devices, wait_for_repair)
+from etcd_fixtures import EtcdCluster, install_etcd_program  # noqa: F401
 from rack_driver import wait_until
 
 pytestmark = pytest.mark.cores(2)
 
-
-class EtcdCluster:
-    """Calls the member of device 0."""
-
-    def __init__(self, rack):
-        addresses = [device["address"].split(":") for device in rack.get_status()["devices"]]
-        self.peer_urls = [f"https://{host}:{int(port) + 2}" for host, port in addresses]
-        self.client_url = f"https://{addresses[0][0]}:{int(addresses[0][1]) + 1}"
-        directory = rack.directory / "nodes/device-0/etcd"
-        context = ssl.create_default_context(cafile=directory / "ca.pem")
-        context.load_cert_chain(directory / "client.pem")
-        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
-                                                  urllib.request.HTTPSHandler(context=context))
-
-    def list_roles(self):
-        """Returns the role of each member, by device id."""
-        with self.opener.open(f"{self.client_url}/v3/cluster/member/list", b"{}") as response:
-            return {self.peer_urls.index(member["peerURLs"][0]):
-                    "learner" if member.get("isLearner") else "voter"
-                    for member in json.load(response)["members"]}
-
-    def wait_for_member(self, device):
-        return wait_until(lambda: device in (roles := self.list_roles()) and roles)
+STAYING_DEVICE, DRAINED_DEVICE, JOINING_DEVICE = 2, 1, 3
+# By the role in which it holds a joiner, the request to the joiner's own member that must fail.
+REFUSED_PATHS = {"learner": "/v3/maintenance/status", "voter": "/v3/cluster/member/remove"}
 
 
-@pytest.fixture
-def block_file(tmp_path, monkeypatch):
-    """While this file exists, a new etcd process blocks before it starts."""
-    path = tmp_path / "block"
-    program = tmp_path / "bin/etcd"
-    program.parent.mkdir()
-    program.write_text(f'#!/bin/sh\nwhile [ -e "{path}" ]; do sleep 0.05; done\n'
-                       f'exec "{shutil.which("etcd")}" "$@"\n')
-    program.chmod(0o755)
-    monkeypatch.setenv("PATH", f"{program.parent}:{os.environ['PATH']}")
-    return path
-
-
-def test_joiner_does_not_vote_and_is_replaced_after_its_failure(block_file, make_rack):
+def test_joiner_does_not_vote_and_is_replaced_after_its_failure(etcd_program, make_rack):
     rack = start_devices(make_rack, 4)
     wait_for_repair(rack, 4)
     cluster = EtcdCluster(rack)
-    block_file.touch()
+    etcd_program.block_file.touch()
     inject_device_fault(rack, "kill", 2)
     assert cluster.wait_for_member(3) == {0: "voter", 1: "voter", 3: "learner"}
 
@@ -64,6 +29,114 @@ def test_joiner_does_not_vote_and_is_replaced_after_its_failure(block_file, make
     assert cluster.wait_for_member(2) == {0: "voter", 1: "voter", 2: "learner"}
 
     inject_device_fault(rack, "restart", 3)
-    block_file.unlink()
+    etcd_program.block_file.unlink()
     wait_until(lambda: list(cluster.list_roles().values()) == ["voter"] * 3)
     wait_for_repair(rack, 4)
+
+
+@contextmanager
+def hold_drain(etcd_program, rack, cluster, joiner_role):
+    """Drains DRAINED_DEVICE until JOINING_DEVICE has `joiner_role`. Yields the refused paths."""
+    with etcd_program.run_proxy(cluster, JOINING_DEVICE) as refused_paths:
+        refused_paths.add(REFUSED_PATHS[joiner_role])
+        with rack.spawn_command("device", "drain", str(DRAINED_DEVICE)) as command:
+            try:
+                wait_until(lambda: cluster.list_roles().get(JOINING_DEVICE) == joiner_role)
+                assert command.poll() is None
+            finally:
+                command.kill()
+        yield refused_paths
+
+
+@needs_library
+@pytest.mark.deadline
+@pytest.mark.parametrize("victim", [STAYING_DEVICE, DRAINED_DEVICE, JOINING_DEVICE],
+                         ids=["staying", "drained", "joining"])
+@pytest.mark.parametrize("joiner_role", REFUSED_PATHS)
+def test_device_fails_while_a_drained_member_is_replaced(etcd_program, make_rack, joiner_role,
+                                                         victim):
+    rack = start_devices(make_rack, 4)
+    wait_for_repair(rack, 4)
+    cluster = EtcdCluster(rack)
+    values = put_values(rack)
+    with hold_drain(etcd_program, rack, cluster, joiner_role) as refused_paths, run_clients(rack):
+        status = get_status(rack)
+        inject_device_fault(rack, "erase", victim)
+        wait_until(lambda: get_status(rack)["pool"]["has_two_copies"])
+        assert not status["devices"][DRAINED_DEVICE]["is_drained"]
+        assert not status["pool"]["is_redundant"]
+
+        refused_paths.clear()
+        if victim != DRAINED_DEVICE:
+            inject_device_fault(rack, "restart", victim)
+        wait_for_repair(rack, 3)
+        rack.run_command("device", "drain", str(DRAINED_DEVICE))
+        assert cluster.list_roles() == dict.fromkeys([0, STAYING_DEVICE, JOINING_DEVICE], "voter")
+        assert_values(rack, values)
+
+
+@needs_library
+@pytest.mark.deadline
+@pytest.mark.parametrize("has_joiner_failed", [False, True])
+def test_fourth_voter_is_removed_after_a_cancelled_drain(etcd_program, make_rack,
+                                                         has_joiner_failed):
+    rack = start_devices(make_rack, 4)
+    wait_for_repair(rack, 4)
+    cluster = EtcdCluster(rack)
+    with hold_drain(etcd_program, rack, cluster, "voter") as refused_paths, run_clients(rack):
+        address = get_status(rack)["devices"][DRAINED_DEVICE]["address"]
+        with rack.spawn_command("device", "add", address) as command:
+            try:
+                wait_until(lambda: get_status(rack)["devices"][DRAINED_DEVICE]["replica_count"])
+            finally:
+                command.kill()
+        assert len(cluster.list_roles()) == 4
+        assert not get_status(rack)["pool"]["is_redundant"]
+        if has_joiner_failed:
+            inject_device_fault(rack, "kill", JOINING_DEVICE)
+        refused_paths.clear()
+        wait_for_repair(rack, 4 - has_joiner_failed)
+        assert cluster.list_roles() == dict.fromkeys(
+            [0, STAYING_DEVICE, DRAINED_DEVICE if has_joiner_failed else JOINING_DEVICE], "voter")
+        inject_device_fault(rack, "kill", STAYING_DEVICE)
+
+
+@needs_library
+@pytest.mark.deadline
+@pytest.mark.parametrize("cause", ["addition", "failure"])
+def test_pool_is_redundant_only_once_the_third_member_votes(etcd_program, make_rack, cause):
+    rack = start_devices(make_rack, 2 if cause == "addition" else 4)
+    etcd_program.block_file.touch()
+    if cause == "addition":
+        with rack.spawn_command("device", "add") as command:
+            try:
+                wait_until(lambda: get_status(rack)["pool"]["has_two_copies"])
+                assert not get_status(rack)["pool"]["is_redundant"]
+                etcd_program.block_file.unlink()
+                assert command.wait(60) == 0
+            finally:
+                command.kill()
+    else:
+        inject_device_fault(rack, "kill", 2)
+        wait_until(lambda: get_status(rack)["pool"]["has_two_copies"])
+        assert not get_status(rack)["pool"]["is_redundant"]
+        etcd_program.block_file.unlink()
+    with run_clients(rack):
+        wait_until(lambda: get_status(rack)["pool"]["is_redundant"])
+        inject_device_fault(rack, "kill", 0)
+
+
+def test_drained_devices_are_replaced_one_at_a_time_and_can_be_stopped(make_rack):
+    rack = start_devices(make_rack, 5)
+    wait_for_repair(rack, 5)
+    cluster = EtcdCluster(rack)
+    commands = [rack.spawn_command("device", "drain", str(device)) for device in (1, 2)]
+    for command in commands:
+        _, error_text = command.communicate(timeout=120)
+        assert command.returncode == 0, error_text
+    assert cluster.list_roles() == dict.fromkeys([0, 3, 4], "voter")
+    for device in (1, 2):
+        inject_device_fault(rack, "kill", device)
+    assert [(device["state"], device["is_drained"]) for device in get_status(rack)["devices"]] == (
+        [("serving", False)] + [("draining", True)] * 2 + [("serving", False)] * 2)
+    assert rack.run_command("status").stdout.count(b" draining (drained) ") == 2

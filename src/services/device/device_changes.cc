@@ -237,7 +237,7 @@ Status drain_device(const PoolLocation& location, DeviceId device,
                        const DeviceState state = status.devices[id].state;
                        // The device has restarted just after its last replica left.
                        if (state == DeviceState::serving) RACKPOOL_TRY(request_drain());
-                       return state == DeviceState::drained && status.is_settled;
+                       return status.devices[id].is_drained && status.is_settled;
                      });
 }
 

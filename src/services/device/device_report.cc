@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceReport, device, address_digest, process
                                    heartbeat_count, answered_heartbeats, poll_count,
                                    unreached_period_count, is_isolated, proposal_base_version,
                                    store_digest, generation, has_etcd_member,
-                                   is_etcd_member_current)
+                                   is_etcd_member_current, etcd_voter_ids)
 
 namespace {
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -71,6 +72,8 @@ struct DeviceReport {
   bool has_etcd_member = false;
   // Whether that member has answered its last linearizable read, and so has caught up.
   bool is_etcd_member_current = false;
+  // The devices of all voters, as that member listed them after its last successful read.
+  std::set<std::uint32_t> etcd_voter_ids;
 
   [[nodiscard]] const ReplicaReport* find_replica(ReplicaId replica) const;
   [[nodiscard]] const ReplicaReport* find_saved_replica(ReplicaId replica) const;

@@ -81,16 +81,27 @@ bool is_etcd_complete(const ControlResponses& responses, const ShardMap& map) {
   return !is_private || member_count >= std::min(kEtcdMemberCount, device_count);
 }
 
-// The member of a drained device is about to be removed. An external etcd is not checked.
-bool is_etcd_redundant(const ControlResponses& responses,
+// Returns nullopt for an external etcd. The lists of the members differ during a change, so the
+// result is their union.
+std::optional<std::set<std::uint32_t>> list_etcd_voters(const ControlResponses& responses) {
+  std::optional<std::set<std::uint32_t>> voter_ids;
+  for (const std::optional<ControlResponse>& response : responses) {
+    if (!response || response->report.generation.number == 0) continue;
+    if (!voter_ids) voter_ids.emplace();
+    voter_ids->insert(response->report.etcd_voter_ids.begin(),
+                      response->report.etcd_voter_ids.end());
+  }
+  return voter_ids;
+}
+
+// With a fourth voter, or one on a drained device, a removal is still to come.
+bool is_etcd_redundant(const std::set<std::uint32_t>& voter_ids,
                        const std::vector<DeviceStatus>& devices) {
-  const bool is_private = std::ranges::any_of(responses, [](const auto& response) {
-    return response && response->report.generation.number != 0;
-  });
-  const std::size_t voter_count = std::ranges::count_if(devices, [](const DeviceStatus& device) {
-    return device.has_etcd_member && device.is_serving && device.state != DeviceState::drained;
-  });
-  return !is_private || voter_count >= kEtcdMemberCount;
+  return voter_ids.size() == kEtcdMemberCount &&
+         std::ranges::all_of(voter_ids, [&](std::uint32_t id) {
+           return id < devices.size() && devices[id].has_etcd_member && devices[id].is_serving &&
+                  devices[id].state != DeviceState::drained;
+         });
 }
 
 }  // namespace
@@ -142,12 +153,19 @@ std::optional<DeviceSetStatus> query_devices(const PoolLocation& location, Durat
   }
   if (!status.map) return status;
   describe_shards(responses, *status.map, status);
-  for (std::size_t index = 0; index < addresses.size(); ++index)
-    status.devices[index].state = status.map->devices[index].state;
-  status.is_redundant = status.has_two_copies && is_etcd_redundant(responses, status.devices);
+  const std::optional<std::set<std::uint32_t>> voter_ids = list_etcd_voters(responses);
+  for (std::uint32_t id = 0; id < addresses.size(); ++id) {
+    DeviceStatus& device = status.devices[id];
+    device.state = status.map->devices[id].state;
+    device.is_drained = device.state == DeviceState::drained &&
+                        (!voter_ids || (!voter_ids->empty() && !voter_ids->contains(id)));
+  }
+  status.is_redundant =
+      status.has_two_copies && (!voter_ids || is_etcd_redundant(*voter_ids, status.devices));
   status.is_settled = (addresses.size() < kMinReplicatedDeviceCount ? status.is_available
                                                                     : status.has_two_copies) &&
-                      is_etcd_complete(responses, *status.map);
+                      is_etcd_complete(responses, *status.map) &&
+                      (!voter_ids || voter_ids->size() <= kEtcdMemberCount);
   return status;
 }
 

@@ -27,6 +27,9 @@ struct DeviceStatus {
   bool has_pool = false;
   // In the map.
   DeviceState state = DeviceState::serving;
+  // Whether `state` is `drained`, and a private etcd has no voter on the device. So it may be
+  // stopped.
+  bool is_drained = false;
 
   // A drained device may be stopped, and then has not failed.
   [[nodiscard]] std::string_view get_state_name() const {

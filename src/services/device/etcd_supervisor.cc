@@ -39,6 +39,13 @@ std::size_t count_voters(const std::vector<EtcdMember>& members) {
   return std::ranges::count(members, false, &EtcdMember::is_learner);
 }
 
+template <typename Predicate>
+const EtcdMember* find_voter(const std::vector<EtcdMember>& members, Predicate predicate) {
+  const auto voter = std::ranges::find_if(
+      members, [&](const EtcdMember& member) { return !member.is_learner && predicate(member); });
+  return voter == members.end() ? nullptr : &*voter;
+}
+
 std::vector<std::string> make_arguments(const EtcdSupervisorOptions& options,
                                         const std::vector<std::string>& peer_urls,
                                         const std::string& own_peer_url) {
@@ -138,6 +145,7 @@ void EtcdSupervisor::add_to_report(DeviceReport& report) const {
   report.generation = generation_;
   report.has_etcd_member = member_ && !learner_id_;
   report.is_etcd_member_current = member_ && is_member_current_;
+  if (member_) report.etcd_voter_ids = voter_ids_;
 }
 
 void EtcdSupervisor::set_paused(bool is_paused) {
@@ -170,6 +178,8 @@ Status EtcdSupervisor::start_member(const std::vector<std::string>& peer_urls,
   member_ = std::move(member);
   learner_id_ = std::move(learner_id);
   is_member_current_ = has_member_answered_ = false;
+  voter_ids_.clear();
+  predecessor_.reset();
   member_time_ = clock_.get_time();
   if (is_paused_) member_.send_signal(SIGSTOP);
   return {};
@@ -224,21 +234,35 @@ void EtcdSupervisor::declare_generation_if_needed(const RackView& view) {
   adopt_generation(view, generation);
 }
 
+std::uint32_t EtcdSupervisor::find_device_id(const EtcdMember& member) const {
+  return std::ranges::find(options_.addresses, member.peer_url, &DeviceAddress::get_etcd_peer_url) -
+         options_.addresses.begin();
+}
+
 // After a cut, this device's own silence counters alone would remove a healthy member.
 bool EtcdSupervisor::has_member_failed(const RackView& view, const EtcdMember& member) const {
-  const auto address =
-      std::ranges::find(options_.addresses, member.peer_url, &DeviceAddress::get_etcd_peer_url);
-  const std::size_t device = address - options_.addresses.begin();
+  const std::uint32_t device = find_device_id(member);
   const auto reports_silence = [&](const DeviceReport& report) {
     return device < report.silence_ms.size() &&
            std::chrono::milliseconds(report.silence_ms[device]) >= kMemberFailureTimeout;
   };
-  if (device < view.get_device_count() &&
-      view.is_drained(DeviceId{static_cast<std::uint32_t>(device)}) &&
-      count_reports(view, &DeviceReport::is_etcd_member_current) >= kEtcdMemberCount) {
-    return true;
-  }
   return reports_silence(view.get_own_report()) && count_reports(view, reports_silence) >= 2;
+}
+
+bool EtcdSupervisor::is_member_drained(const RackView& view, const EtcdMember& member) const {
+  return view.is_drained(DeviceId{find_device_id(member)});
+}
+
+const EtcdMember* EtcdSupervisor::find_failed_voter(const RackView& view,
+                                                    const std::vector<EtcdMember>& members) const {
+  return find_voter(members,
+                    [&](const EtcdMember& voter) { return has_member_failed(view, voter); });
+}
+
+const EtcdMember* EtcdSupervisor::find_drained_voter(const RackView& view,
+                                                     const std::vector<EtcdMember>& members) const {
+  return find_voter(members,
+                    [&](const EtcdMember& voter) { return is_member_drained(view, voter); });
 }
 
 Status EtcdSupervisor::join_cluster(const RackView& view) {
@@ -254,24 +278,49 @@ Status EtcdSupervisor::join_cluster(const RackView& view) {
   if (!had_voter && !is_first_spare(view)) return {};
   if (const auto learner = std::ranges::find_if(members, &EtcdMember::is_learner);
       learner != members.end()) {
-    if (!has_member_failed(view, *learner)) return {};
+    if (!has_member_failed(view, *learner) && !is_member_drained(view, *learner)) return {};
     return client_.remove_member(learner->id);
   }
-  if (count_voters(members) >= kEtcdMemberCount) {
-    const auto failed_voter = std::ranges::find_if(
-        members, [&](const EtcdMember& member) { return has_member_failed(view, member); });
-    if (failed_voter == members.end()) return {};
+  const auto has_vacancy = [&](const std::vector<EtcdMember>& list) {
+    return count_voters(list) < kEtcdMemberCount + (find_drained_voter(view, list) != nullptr);
+  };
+  if (const EtcdMember* const failed_voter = find_failed_voter(view, members);
+      failed_voter != nullptr && count_voters(members) >= kEtcdMemberCount) {
     RACKPOOL_TRY(client_.remove_member(failed_voter->id));
+    members.erase(members.begin() + (failed_voter - members.data()));
   }
+  if (!has_vacancy(members)) return {};
   // `members` may be outdated by now. In `new_members`, the number of voters can only fall until
   // this learner is promoted or removed. The next call removes a learner that is not started.
   RACKPOOL_ASSIGN(new_members, client_.add_learner(own_peer_url_));
   const auto learner = std::ranges::find(new_members, own_peer_url_, &EtcdMember::peer_url);
-  if (learner == new_members.end() || count_voters(new_members) >= kEtcdMemberCount) return {};
+  if (learner == new_members.end() || !has_vacancy(new_members)) return {};
   std::vector<std::string> peer_urls;
   peer_urls.reserve(new_members.size());
   for (const EtcdMember& member : new_members) peer_urls.push_back(member.peer_url);
-  return start_member(peer_urls, learner->id);
+  RACKPOOL_TRY(start_member(peer_urls, learner->id));
+  if (count_voters(new_members) == kEtcdMemberCount)
+    predecessor_ = *find_drained_voter(view, new_members);
+  return {};
+}
+
+// The request goes to this device's own member, so it has no effect once that has been removed.
+// The predecessor is removed even if its device serves again, since no other rule removes one of
+// four healthy voters.
+void EtcdSupervisor::remove_fourth_voter(const RackView& view,
+                                         const std::vector<EtcdMember>& members) {
+  const EtcdMember* voter = find_failed_voter(view, members);
+  if (voter == nullptr && predecessor_) {
+    const DeviceId predecessor_device{find_device_id(*predecessor_)};
+    if (count_reports(view, [&](const DeviceReport& report) {
+          return report.device != predecessor_device && report.is_etcd_member_current;
+        }) >= kEtcdMemberCount) {
+      voter = &*predecessor_;
+    }
+  }
+  if (voter == nullptr) return;
+  if (const Status status = own_client_.remove_member(voter->id); !status)
+    spdlog::warn("cannot remove the etcd member {}: {}", voter->peer_url, status.error().message);
 }
 
 // A member that was removed while it was starting or paused may never learn of that.
@@ -282,7 +331,12 @@ void EtcdSupervisor::check_member(const RackView& view) {
     // A learner refuses linearizable reads, so the read below shows whether this has taken effect.
     std::ignore = client_.promote_learner(*learner_id_);
   }
-  const bool is_current = own_client_.load_value("/rackpool").has_value();
+  // After a linearizable read, the member's list has every earlier change.
+  const Result<std::vector<EtcdMember>> members =
+      own_client_.load_value("/rackpool").and_then([&](const std::string&) {
+        return own_client_.list_members();
+      });
+  const bool is_current = members.has_value();
   const TimePoint now = clock_.get_time();
   next_check_time_ = now + (is_current ? kMemberCheckInterval : kHeartbeatInterval);
   if (is_current || count_reports(view, [&](const DeviceReport& report) {
@@ -293,9 +347,19 @@ void EtcdSupervisor::check_member(const RackView& view) {
   has_member_answered_ |= is_current;
   if (now - member_time_ >= (has_member_answered_ ? kStaleMemberTimeout : kQuorumTimeout))
     stop_member();
-  const std::lock_guard lock(mutex_);
-  is_member_current_ = is_current;
-  if (is_current) learner_id_.reset();
+  {
+    const std::lock_guard lock(mutex_);
+    is_member_current_ = is_current;
+    if (!is_current) return;
+    learner_id_.reset();
+    voter_ids_.clear();
+    for (const EtcdMember& member : *members) {
+      if (!member.is_learner) voter_ids_.insert(find_device_id(member));
+    }
+  }
+  if (count_voters(*members) <= kEtcdMemberCount) return predecessor_.reset();
+  next_check_time_ = now + kHeartbeatInterval;
+  remove_fourth_voter(view, *members);
 }
 
 void EtcdSupervisor::run_step(const RackView& view, std::vector<DeviceAddress> addresses) {
@@ -313,7 +377,12 @@ void EtcdSupervisor::run_step(const RackView& view, std::vector<DeviceAddress> a
     }
   }
   if (view.own_device == view.find_first_device()) declare_generation_if_needed(view);
-  if (member_ && clock_.get_time() >= next_check_time_) check_member(view);
+  const bool has_peer_listed_other_voters =
+      count_reports(view, [&](const DeviceReport& report) {
+        return report.is_etcd_member_current && report.etcd_voter_ids != voter_ids_;
+      }) != 0;
+  if (member_ && (has_peer_listed_other_voters || clock_.get_time() >= next_check_time_))
+    check_member(view);
   // Two running members are a quorum, and tell a cut device from a silent one.
   if (member_ || !view.get_own_report().has_adopted_map || view.is_drained(view.own_device) ||
       view.get_own_report().store_digest == 0 || clock_.get_time() < next_join_time_ ||

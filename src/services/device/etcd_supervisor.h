@@ -3,13 +3,14 @@
 // Invariants:
 // 1. A member starts empty, and under an id that has never run. So none votes from an old disk.
 // 2. While the cluster has a quorum, a device without a member replaces its own previous member, or
-//    that of a silent device.
+//    that of a silent or drained device.
 // 3. Otherwise the first device declares a new generation, which needs a report of every device.
-// Each
-//    generation has its own key, which the controller fills from the devices' own maps.
-// 4. The cluster has at most three voters. A member joins as a learner, of which etcd allows one,
-// so
-//    no other voter is added between the addition of that learner and its promotion.
+//    Each generation has its own key, which the controller fills from the devices' own maps.
+// 4. A member joins as a learner, of which etcd allows one. So no other voter is added between the
+//    addition of that learner and its promotion.
+// 5. A healthy voter is removed only after its replacement votes. Only then are there four voters,
+//    which tolerate one failure as three do. The replacement removes its predecessor, and any voter
+//    removes a silent one of four.
 #pragma once
 
 #include "services/device/etcd_client.h"
@@ -52,7 +53,7 @@ class EtcdSupervisor {
 
   // `addresses` has one for each device of `view`.
   void run_step(const RackView& view, std::vector<DeviceAddress> addresses);
-  // Sets `generation`, `has_etcd_member` and `is_etcd_member_current`. A learner is not reported.
+  // Sets `generation` and the fields of the etcd member. A learner is not reported.
   void add_to_report(DeviceReport& report) const;
   // Stops or continues the member, for an injected cut.
   void set_paused(bool is_paused);
@@ -61,10 +62,18 @@ class EtcdSupervisor {
   void adopt_generation(const RackView& view, const EtcdGeneration& generation);
   void declare_generation_if_needed(const RackView& view);
   void check_member(const RackView& view);
+  void remove_fourth_voter(const RackView& view, const std::vector<EtcdMember>& members);
   [[nodiscard]] Status join_cluster(const RackView& view);
-  // Returns whether the device of `member` is silent towards this device and another one, or is
-  // drained while all members run.
+  // Returns the number of addresses if none belongs to `member`.
+  [[nodiscard]] std::uint32_t find_device_id(const EtcdMember& member) const;
+  // Returns whether the device of `member` is silent towards this device and another one.
   [[nodiscard]] bool has_member_failed(const RackView& view, const EtcdMember& member) const;
+  [[nodiscard]] bool is_member_drained(const RackView& view, const EtcdMember& member) const;
+  // Both return null if `members` has no such voter.
+  [[nodiscard]] const EtcdMember* find_failed_voter(const RackView& view,
+                                                    const std::vector<EtcdMember>& members) const;
+  [[nodiscard]] const EtcdMember* find_drained_voter(const RackView& view,
+                                                     const std::vector<EtcdMember>& members) const;
   // `learner_id` is nullopt for a founder.
   [[nodiscard]] Status start_member(const std::vector<std::string>& peer_urls,
                                     std::optional<std::string> learner_id);
@@ -85,13 +94,16 @@ class EtcdSupervisor {
   TimePoint progress_time_;
   // Since a device last reached the store.
   unsigned declaration_count_ = 0;
-  // Only the thread of `run_step` changes the first three.
+  // The voter that `member_` must remove, if it has joined as the fourth.
+  std::optional<EtcdMember> predecessor_;
+  // Only the thread of `run_step` changes the following fields, except for `is_paused_`.
   mutable std::mutex mutex_;
   EtcdGeneration generation_;
   ChildProcess member_;
   // The id of `member_`, until it has answered as a voter.
   std::optional<std::string> learner_id_;
   bool is_member_current_ = false;
+  std::set<std::uint32_t> voter_ids_;
   bool is_paused_ = false;
 };
 

@@ -93,7 +93,7 @@ Json make_devices_json(const daemon::RackLayout& rack,
     const device::DeviceStatus& device = devices->devices[id];
     list.push_back({{"id", id},
                     {"state", device.get_state_name()},
-                    {"is_drained", device.state == DeviceState::drained},
+                    {"is_drained", device.is_drained},
                     {"pid", get_process_id_json(rack.get_device(id))},
                     {"address", device.address},
                     {"replica_count", device.replica_count},
@@ -107,7 +107,8 @@ std::string describe_copies(const device::DeviceSetStatus& devices) {
   if (!devices.lost_shards.empty())
     return fmt::format("Shards without any copy: {}", fmt::join(devices.lost_shards, ", "));
   if (devices.is_redundant) return "Every shard has two copies";
-  if (devices.has_two_copies) return "Every shard has two copies, but etcd lacks a member";
+  if (devices.has_two_copies)
+    return "Every shard has two copies, but etcd's members are incomplete or changing";
   return devices.is_available ? "Some shards have only one copy" : "Some shards wait for a device";
 }
 
@@ -215,7 +216,7 @@ std::string format_device_table(const daemon::RackLayout& rack,
     const std::optional<pid_t> pid = rack::find_process_id(rack.get_device(id));
     TableRow& row = rows.emplace_back(TableRow{
         fmt::to_string(id),
-        std::string(device.state == DeviceState::drained ? "drained" : device.get_state_name()),
+        fmt::format("{}{}", device.get_state_name(), device.is_drained ? " (drained)" : ""),
         pid ? fmt::to_string(*pid) : "-", device.address});
     if (!device.has_responded) continue;
     const char* const etcd_role = device.has_etcd_member ? "member" : "client";
