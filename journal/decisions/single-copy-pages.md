@@ -41,3 +41,13 @@ the whole download, so it keeps two copies.
 
 A device that returns at once does not keep its pages. A page that several layers share lies where the first one put it, and a full
 pool takes any free segment, so both can cost more than 1/N.
+
+A kill of all devices can lose a shard's pages too. `fault restart --pool` refetched 16 MiB of 128 in 2 of 5 runs beside one writer,
+and in none of 5 idle runs. The likely cause is a record in flight: the head's position is then the later one, so its memory is restored,
+which has no pages.
+
+| Option | Verdict |
+|---|---|
+| The head saves its acknowledged position, so that the tail wins | Rejected. A tail that never received the last record looks like one that applied it, served it to a read, and was rolled back with its machine. The read would be undone to save a download |
+| The head saves its unacknowledged records, and the restored tail applies them | Exact, but a further copy in every write, and a new stored format |
+| Restore the head, and reuse the tail's memory for the new tail | Exact, and would also keep the pages of one restarted device. Reads must then wait for that tail instead of missing |

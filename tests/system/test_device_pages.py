@@ -8,6 +8,7 @@ import container_fixtures
 from container_fixtures import compute_sha256, generate_bytes, push_shell_image, start_shell
 from device_fixtures import (assert_values, inject_device_fault, list_incarnations, put_values,
                              start_devices, wait_for_repair)
+from expected_failures import expect_promise, mark_known_issue
 from image_builder import Entry, build_layer
 from rack_driver import needs_root
 
@@ -92,6 +93,24 @@ def test_drain_and_a_restart_of_all_devices_keep_the_pages(make_rack, registry):
     assert_digests(container, files)
     container.communicate()
     assert get_fetched_bytes(rack) == 0
+
+
+@mark_known_issue("A device that returns gets new replicas, which are copied from the heads.")
+@pytest.mark.parametrize("kind, ending_kind", [("kill", "restart"), ("pause", "resume")])
+def test_device_that_returns_with_its_memory_keeps_its_pages(make_rack, registry, kind,
+                                                             ending_kind):
+    rack = start_devices(make_rack, DEVICE_COUNT, pool_size="512MiB")
+    image, files = push_files(registry, "none")
+    rack.run_command("pull", image, node=1)
+    inject_device_fault(rack, kind, 2)
+    wait_for_repair(rack, DEVICE_COUNT - 1)
+    inject_device_fault(rack, ending_kind, 2)
+    wait_for_repair(rack, DEVICE_COUNT)
+    container = start_reader(rack, image)
+    request_files(container)
+    assert_digests(container, files)
+    container.communicate()
+    expect_promise(get_fetched_bytes(rack) == 0, "pages were fetched from the registry again")
 
 
 def test_memory_of_lost_pages_takes_values(make_rack, registry):
