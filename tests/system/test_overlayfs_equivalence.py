@@ -19,7 +19,7 @@ from container_fixtures import (  # noqa: F401
     run_in_layer_namespace)
 from image_builder import (Entry, build_image, build_layer, build_tar, make_directory,
                            make_hard_link, make_opaque_marker, make_symlink, make_whiteout)
-from rack_driver import EXIT_CORRUPT, EXIT_USAGE
+from rack_driver import EXIT_CORRUPT, EXIT_USAGE, wait_until
 
 pytestmark = requires_containers
 
@@ -104,6 +104,8 @@ class Containerd:
         """)
         self.process = subprocess.Popen(["containerd", "--config", directory / "config.toml"],
                                         stderr=subprocess.DEVNULL)
+        # ctr waits for a missing socket, but fails at once between containerd's bind and listen.
+        wait_until(lambda: self.run_command("version", check=False).returncode == 0, timeout_s=60)
 
     def run_command(self, *arguments, check=True):
         command = ["ctr", "--address", self.socket, "--connect-timeout=60s", *arguments]
