@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from rack_driver import EXIT_CORRUPT, EXIT_OTHER, is_running, needs_root, wait_until
+from rack_driver import EXIT_CORRUPT, EXIT_OTHER, IS_SANITIZED, is_running, needs_root, wait_until
 from stored_files import Machine, zero_page
 
 pytestmark = needs_root
@@ -189,6 +189,23 @@ def test_start_allocates_a_copy_with_holes_or_refuses_it(disk, make_rack):
     (disk.mount_point / "filler").unlink()
     assert rack.start_nodes(pool_file=pool_file).get_value("key") == b"saved"
     assert pool_file.stat().st_blocks * 512 >= pool_file.stat().st_size
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="LeakSanitizer does not work under strace")
+def test_start_reports_a_failed_join_while_the_services_still_start(disk, make_rack, tmp_path):
+    pool_file = disk.mount_point / "pool"
+    rack = make_rack(1, "32MiB", pool_file=pool_file)
+    rack.run_command("down", reap_timeout=0)
+    run_shell(f"fallocate --punch-hole --offset 20M --length 8M {pool_file}")
+    fill_file_system(disk.mount_point / "filler")
+    # The services log their addresses between the join's error and the node's exit.
+    result = subprocess.run(
+        ["strace", "-f", "-o", tmp_path / "trace", "-e", "trace=listen,mount",
+         "-e", "inject=listen:delay_enter=300ms", "-e", "inject=mount:delay_enter=2s",
+         *rack.build_command("up", pool_file=pool_file)],
+        capture_output=True, text=True, timeout=120)
+    (disk.mount_point / "filler").unlink()
+    assert result.returncode != 0 and "No space left on device" in result.stderr
 
 
 @pytest.mark.parametrize("transport", ["file", "tcp", "native"])

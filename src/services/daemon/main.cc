@@ -7,6 +7,7 @@
 // The daemon runs no destructor. It must survive SIGKILL at any instruction anyway, so SIGTERM only
 // adds the leave, so that the other nodes need not wait for its lease to expire.
 
+#include <spdlog/sinks/dist_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
@@ -47,12 +48,27 @@ constexpr Duration kJoinRetryDelay = std::chrono::milliseconds(100);
 // Longer than the default lease, for which the port of a killed predecessor can be unavailable.
 constexpr Duration kFirstJoinTimeout = std::chrono::seconds(3);
 
+// The default logger's only sink.
+const std::shared_ptr<spdlog::sinks::dist_sink_mt>& get_log_sink() {
+  static const auto sink = std::make_shared<spdlog::sinks::dist_sink_mt>(
+      std::vector<spdlog::sink_ptr>{std::make_shared<spdlog::sinks::stderr_sink_mt>()});
+  return sink;
+}
+
 void configure_logging(LogLevel level) {
   constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
                                spdlog::level::err};
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("node", get_log_sink()));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(kLevels.at(static_cast<std::size_t>(level)));
+}
+
+// The launcher reports the log's last line as the cause of a failed start, so all later messages of
+// other threads are discarded.
+void log_final_error(const Error& error) {
+  spdlog::logger logger("exit", get_log_sink()->sinks().front());
+  get_log_sink()->set_sinks({});
+  logger.error(error.describe());
 }
 
 // Every read of a damaged value is an event, so at most one is logged in each second.
@@ -150,7 +166,10 @@ Result<std::uint64_t> get_page_capacity(Node& node, const PoolLocation& location
 }
 
 [[noreturn]] void exit_with_status(const ProcessLayout& layout, const Status& status) {
-  if (!status) spdlog::error(status.error().describe());
+  // The main thread and the joining thread can both fail. The first of them ends the process.
+  static std::mutex exit_mutex;
+  exit_mutex.lock();
+  if (!status) log_final_error(status.error());
   mount::mask_fuse_mount(layout.get_mount_directory());
   ::_exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
 }
