@@ -40,11 +40,11 @@ class ByteQuotaTest : public RackFixture, public testing::WithParamInterface<std
   Session& get_session() { return session_.value(); }  // NOLINT(bugprone-unchecked-optional-access)
 
   // Returns whether the tenant's next key was saved.
-  bool put_next_value(const std::string& tenant) {
+  bool put_next_value(const std::string& tenant, const char* refusal = "whose quota is 25%") {
     const Result<Version> version =
         get_session().put({tenant, std::to_string(value_counts_[tenant])}, to_bytes(value_));
     if (!version) {
-      EXPECT_THAT(version.error().message, testing::HasSubstr("whose quota is 25%"));
+      EXPECT_THAT(version.error().message, testing::HasSubstr(refusal));
       return false;
     }
     ++value_counts_[tenant];
@@ -94,7 +94,7 @@ TEST_P(ByteQuotaTest, ErasedValuesAreNotCharged) {
 TEST_P(ByteQuotaTest, WritesInsideReadSectionsAreLimitedToo) {
   for (bool is_saved = true; is_saved;) {
     const ReadSection section = get_session().begin_read();
-    is_saved = put_next_value("tenant");
+    is_saved = put_next_value("tenant", "over byte quota");
   }
   EXPECT_NEAR(get_block_bytes("tenant"), kQuotaBytes, kToleranceBytes);
 }

@@ -12,6 +12,7 @@
 #include "core/fabric/transport/tcp/credentials.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
+#include "core/node/tenant_quotas.h"
 #include "core/rack_fixture.h"
 #include "rackpool/rackpool.h"
 #include "services/pool_process/pool_server.h"
@@ -250,6 +251,22 @@ TEST_P(AllocationTest, Writes) {
               EXPECT_TRUE(session.put(get_key(0), {}));
               EXPECT_TRUE(session.put_atomic(std::span(writes).first(kMaxAtomicWriteCount)));
               EXPECT_TRUE(session.put_batch(writes));
+            }),
+            0);
+}
+
+TEST_P(AllocationTest, PutAtTheByteQuotaInTheApplicationsSection) {
+  const Key key{"limited", "key"};
+  Session owner = get_or_throw(node_->open_session());
+  ASSERT_THAT(set_own_quota(owner, key.tenant, /*max_bytes=*/1, /*max_key_count=*/0), IsOk());
+  ASSERT_THAT(owner.put(key, {}), FailsWith(ErrorCode::full, "whose quota is 1 bytes"));
+  // The next put then lists the account for another flush.
+  const TenantAccounts& accounts = detail::Access::get_state(owner).get_member().tenant_accounts;
+  ASSERT_TRUE(wait_until([&] { return !accounts.needs_flush(); }));
+  EXPECT_EQ(count_allocations([&](Session& session) {
+              ReadSection section = session.begin_read();
+              EXPECT_TRUE(section.find(get_key(1)));
+              EXPECT_TRUE(has_error(session.put(key, {}), ErrorCode::full));
             }),
             0);
 }

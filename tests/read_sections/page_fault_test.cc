@@ -4,6 +4,7 @@
 #include <link.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <malloc.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -19,6 +20,7 @@
 #include "core/fabric/cache/emulated_port.h"
 #include "core/fabric/transport/file/file_fabric.h"
 #include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "fabric/child_process.h"
 
 #include "core/rack_fixture.h"
@@ -121,6 +123,28 @@ TEST_F(PageFaultTest, FaultsBeforeTheFirstRenewalDoNotGrowWithTheCache) {
   const std::int64_t small_cache_count = count_faults_after_attach(kMebibyte);
   // The stamps of 256 MiB have 4,096 pages, and the tags 5,120.
   EXPECT_LT(count_faults_after_attach(256 * kMebibyte), small_cache_count + 2048);
+}
+
+// A fault on anonymous memory can wait for the mmap lock, behind every thread that calls mmap.
+TEST_F(PageFaultTest, QuotaSampleInTheApplicationsSectionUsesResidentMemory) {
+  ASSERT_THAT(
+      create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte, .segment_bytes = 64 * 1024}),
+      IsOk());
+  Node node = get_or_throw(Node::join({.location = {.rack_directory = directory_}}));
+  std::jthread([&] {
+    // The arena may reuse memory that an earlier test has freed.
+    malloc_trim(0);
+    Session session = get_or_throw(node.open_session());
+    Member& member = detail::Access::get_state(session).get_member();
+    // Maps the same pages of the pool and of the stack.
+    const SpaceEstimate heap_estimate(member.layout, member.segments, /*seed=*/0);
+    const ReadSection section = session.begin_read();
+    const std::int64_t initial_count = count_page_faults();
+    SpaceEstimate estimate(member.layout, member.segments, /*seed=*/0, get_thread_arena());
+    // The sample has over 20 pages. The kernel may also migrate a page meanwhile.
+    EXPECT_LT(count_page_faults() - initial_count, 4);
+    EXPECT_EQ(estimate.get_sample().size(), SegmentTable::kSampleSize);
+  }).join();
 }
 
 // The child inherits the loader's lock in its locked state, and no thread that would unlock it.

@@ -1,6 +1,7 @@
 #include "core/base/thread_arena.h"
 
 #include <memory>
+#include <utility>
 
 namespace rackpool {
 namespace {
@@ -43,6 +44,20 @@ std::pmr::memory_resource* get_thread_arena() {
   if (is_arena_destroyed) return std::pmr::new_delete_resource();
   thread_local Arena arena;
   return &arena;
+#endif
+}
+
+void prefault_thread_arena() {
+#ifndef RACKPOOL_SIMULATION
+  constexpr std::size_t kPrefaultBytes = std::size_t{128} << 10;
+  constexpr std::size_t kMinPageBytes = 4096;
+  constinit thread_local bool is_prefaulted = false;
+  if (std::exchange(is_prefaulted, true)) return;
+  std::pmr::memory_resource& arena = *get_thread_arena();
+  void* const block = arena.allocate(kPrefaultBytes);
+  for (std::size_t position = 0; position < kPrefaultBytes; position += kMinPageBytes)
+    static_cast<volatile std::byte*>(block)[position] = std::byte{0};
+  arena.deallocate(block, kPrefaultBytes);
 #endif
 }
 

@@ -11,6 +11,10 @@ namespace rackpool {
 // everything in it is freed, and passes what exceeds it on to the heap.
 std::pmr::memory_resource* get_thread_arena();
 
+// Makes the start of the calling thread's arena resident, as much as a sample of the segments uses.
+// A page fault can wait for the mmap lock too.
+void prefault_thread_arena();
+
 // For local variables only.
 template <typename T>
 class ArenaVector : public std::pmr::vector<T> {

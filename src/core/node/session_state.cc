@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/placeholder.h"
+#include "core/base/thread_arena.h"
 #include "core/index/absence_validator.h"
 #include "core/index/batch_validator.h"
 #include "core/node/access.h"
@@ -59,6 +60,7 @@ SessionState::~SessionState() {
 void SessionState::begin_read() {
   member_->port.register_thread();
   reader_.reserve_scratch(reader_.get_group_size());
+  prefault_thread_arena();
   sections_.enter();
 }
 

@@ -97,6 +97,12 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
                           wait_duration)) [[likely]] {
     return {};
   }
+  if (sections_.is_open()) {
+    RACKPOOL_TRY(check_attached(port_));
+    counters_.refused_count.fetch_add(1, std::memory_order_relaxed);
+    // The message fits in the string's inline buffer. malloc could wait for a lock until the fence.
+    return make_error(ErrorCode::full, "over byte quota");
+  }
   return allocator_.refuse_over_quota(first.commit.probe.key.tenant, first.account->own_max_bytes,
                                       run.max_block_bytes);
 }

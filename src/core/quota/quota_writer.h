@@ -2,6 +2,9 @@
 // and writes one only if it changes the tenant's usage.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
+
 #include "core/quota/tenant_accounts.h"
 
 namespace rackpool {
@@ -65,6 +68,8 @@ class QuotaWriter {
 
  private:
   static constexpr std::size_t kMaxRecentAccountCount = 256;
+  // A session's first write can be in a read section, where malloc could wait for a lock.
+  static constexpr std::size_t kInlineAccountCount = 4;
 
   struct PendingCharge {
     TenantAccount* account;
@@ -92,7 +97,8 @@ class QuotaWriter {
   const std::size_t stripe_;
   std::uint64_t recount_phase_ = 0;
   // The accounts that this session has used lately.
-  std::unordered_map<TenantId, std::shared_ptr<TenantAccount>> recent_accounts_;
+  boost::container::small_flat_map<TenantId, std::shared_ptr<TenantAccount>, kInlineAccountCount>
+      recent_accounts_;
   TenantId last_tenant_ = TenantId::none;
   TenantAccount* last_account_ = nullptr;
 
@@ -103,7 +109,7 @@ class QuotaWriter {
   // The account whose total `confirm_insert` has last loaded.
   const TenantAccount* confirmed_account_ = nullptr;
   std::int64_t own_max_key_count_ = 0;
-  std::vector<PendingCharge> pending_charges_;
+  boost::container::small_vector<PendingCharge, kInlineAccountCount> pending_charges_;
 };
 
 }  // namespace rackpool

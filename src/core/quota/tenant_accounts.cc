@@ -50,8 +50,14 @@ std::shared_ptr<TenantAccount> TenantAccounts::get_account(TenantId tenant) {
   auto account = std::make_shared<TenantAccount>(tenant);
   update_budgets(*account, has_limits() ? table_.load_tenant(tenant) : TenantTable::Change{});
   lock.lock();
-  if (accounts_.size() % kMaxIdleAccountCount == kMaxIdleAccountCount - 1)
-    std::erase_if(accounts_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  if (accounts_.size() % kMaxIdleAccountCount == kMaxIdleAccountCount - 1) {
+    // A session sets the phase before it locks `mutex_` and drops its reference. A flush takes a
+    // reference before it clears the phase.
+    std::erase_if(accounts_, [](const auto& entry) {
+      return entry.second->recount_phase.load() == TenantAccount::kNoChanges &&
+             entry.second.use_count() == 1;
+    });
+  }
   return accounts_.try_emplace(tenant, std::move(account)).first->second;
 }
 
@@ -138,7 +144,7 @@ void TenantAccounts::merge_phase(TenantAccount& account, std::uint64_t recount_p
   if (previous != TenantAccount::kNoChanges) return;
   {
     const std::lock_guard lock(mutex_);
-    changed_accounts_.push_back(accounts_.at(account.tenant));
+    account.next_changed_account = std::exchange(first_changed_account_, &account);
   }
   request_flush();
 }
@@ -161,8 +167,13 @@ void TenantAccounts::flush_accounts() {
   // The next sealing repeats the call, so a preempted session does not delay this one.
   std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !needs_flush_.exchange(false)) return;
-  const std::vector<std::shared_ptr<TenantAccount>> accounts = std::exchange(changed_accounts_, {});
+  TenantAccount* const first_account = std::exchange(first_changed_account_, nullptr);
   lock.unlock();
+  std::vector<std::shared_ptr<TenantAccount>> accounts;
+  for (TenantAccount* next = first_account; next != nullptr; next = next->next_changed_account)
+    accounts.push_back(next->shared_from_this());
+  // In the order of their first changes.
+  std::ranges::reverse(accounts);
 
   std::vector<std::uint64_t> phases;
   std::vector<TenantAccount*> flushed_accounts;

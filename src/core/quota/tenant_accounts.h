@@ -19,7 +19,7 @@
 namespace rackpool {
 
 // Thread-safe. Each field is a word of its own, so a reader may mix two updates.
-struct TenantAccount {
+struct TenantAccount : std::enable_shared_from_this<TenantAccount> {
   static constexpr std::size_t kStripeCount = 8;
   // In `recount_phase`. RecountWord::get_phase returns neither.
   static constexpr std::uint64_t kNoChanges = 0;
@@ -65,6 +65,8 @@ struct TenantAccount {
   std::atomic<std::int64_t> own_max_key_count{0};
   // The phase of the recount word before the changes that no flush has compared with it yet.
   std::atomic<std::uint64_t> recount_phase{kNoChanges};
+  // The link of TenantAccounts' list of changed accounts. Valid while there is a `recount_phase`.
+  TenantAccount* next_changed_account = nullptr;
   std::array<Stripe, kStripeCount> stripes;
 };
 
@@ -143,8 +145,9 @@ class TenantAccounts {
   // Guards all below.
   Mutex mutex_;
   std::unordered_map<TenantId, std::shared_ptr<TenantAccount>> accounts_;
-  // Those with a `recount_phase`.
-  std::vector<std::shared_ptr<TenantAccount>> changed_accounts_;
+  // The list of those with a `recount_phase`. It is intrusive, because a write in a read section
+  // must not wait for malloc.
+  TenantAccount* first_changed_account_ = nullptr;
 };
 
 }  // namespace rackpool
