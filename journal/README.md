@@ -141,6 +141,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [New pages kept an atomic publish from finding slots](bugs/pages-starved-atomic-publish.md)
 - [Pages were not allocated in advance](bugs/pages-were-not-allocated-in-advance.md)
 - [A refusal at the quota waited for malloc inside a read section](bugs/quota-refusal-waited-for-malloc.md)
+- [A thread's first put in a read section waited for the mmap lock](bugs/first-put-in-a-section-waited-for-the-mmap-lock.md)
 - [Quota samples in read sections got a healthy node fenced](bugs/quota-samples-fenced-node.md)
 - [A tenant that erased the first keys of a scan escaped both quotas](bugs/scan-order-eviction-bypassed-quotas.md)
 - [Puts inside a read section miss the byte quota](bugs/section-samples-miss-byte-quota.md)
