@@ -38,6 +38,15 @@ void run_bundle_cleanup(const ProcessLayout& layout, std::atomic<bool>& has_lost
   }
 }
 
+// Only the nodes of `up` get the pool's `transport`. The pool need not be running.
+bool is_tcp_pool(const PoolLocation& location, const Settings& settings) {
+  if (!location.address.empty()) return true;
+  // The devices of --transport file have addresses too.
+  if (settings.transport == Transport::file && settings.device_count > 1) return false;
+  std::error_code ignored;
+  return exists(location.rack_directory / "pool.address", ignored);
+}
+
 }  // namespace
 
 std::shared_ptr<mount::PoolLossMonitor> start_pool_loss_monitor(const RackLayout& rack,
@@ -113,16 +122,15 @@ Result<ImageServices*> LazyImageServices::open_services() {
       });
     });
   };
-  const mount::MountOptions mount_options{
-      .directory = layout_.get_mount_directory(),
-      .idle_timeout = settings_.mount_idle_timeout,
-      .on_lost_mount = kill_containers,
-      .on_removed_mount = mark_overlays,
-      .on_loaded_trees = kill_unrecorded_containers,
-      .on_rejected_tree = kill_tree_containers,
-      .dax_layers = services->dax_layers.get(),
-      .pool_path = pool_path,
-      .has_network_latency = settings_.transport == Transport::tcp};
+  const mount::MountOptions mount_options{.directory = layout_.get_mount_directory(),
+                                          .idle_timeout = settings_.mount_idle_timeout,
+                                          .on_lost_mount = kill_containers,
+                                          .on_removed_mount = mark_overlays,
+                                          .on_loaded_trees = kill_unrecorded_containers,
+                                          .on_rejected_tree = kill_tree_containers,
+                                          .dax_layers = services->dax_layers.get(),
+                                          .pool_path = pool_path,
+                                          .has_network_latency = is_tcp_pool(location_, settings_)};
   RACKPOOL_ASSIGN(mounts, mount::MountServer::open(*services->store, mount_options));
   services->mounts = std::move(mounts);
   services_ = std::move(services);

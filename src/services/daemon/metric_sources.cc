@@ -161,6 +161,9 @@ void write_dax_counters(const mount::DaxCounters& counters, MetricWriter& writer
 void write_mount_counters(const mount::MountCounters& counters, MetricWriter& writer) {
   writer.add_gauge("mount_trees", "Attached image trees.", counters.tree_count);
   writer.add_counter("mount_read_bytes_total", "Bytes read through FUSE.", counters.read_bytes);
+  writer.add_counter("mount_read_batches_total",
+                     "Batches of reads that shared their round trips over a network.",
+                     counters.read_batch_count);
   writer.add_histogram("mount_first_read_duration_seconds",
                        "Durations of reads that missed this node's kernel cache.",
                        counters.read_durations);

@@ -297,6 +297,7 @@ void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, 
 
 bool answer_read_batch() {
   if (read_batch.reads.empty()) return false;
+  ++get_file_system(read_batch.reads.front().request).read_batch_count;
   answer_reads(read_batch.reads);
   read_batch.reads.clear();
   read_batch.total_bytes = 0;

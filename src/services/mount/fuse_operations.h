@@ -19,6 +19,7 @@ struct FileSystem {
   FuseChannel* channel = nullptr;
 
   std::atomic<std::uint64_t> read_bytes = 0;
+  std::atomic<std::uint64_t> read_batch_count = 0;
   std::atomic<std::uint64_t> deferred_read_count = 0;
   std::atomic<std::uint64_t> failed_read_count = 0;
   DurationHistogram read_durations;

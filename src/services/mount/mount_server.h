@@ -64,6 +64,8 @@ struct MountCounters {
   std::uint64_t tree_count = 0;
   // Totals since the server was opened.
   std::uint64_t read_bytes = 0;
+  // Only a pool over a network has batches.
+  std::uint64_t read_batch_count = 0;
   // Reads that waited for the registry or for a rejoin.
   std::uint64_t deferred_read_count = 0;
   std::uint64_t failed_read_count = 0;
