@@ -70,7 +70,9 @@ def change_files(plan: LayerPlan, byte_count: float, directory: Path) -> LayerPl
     return replace(plan, sizes_by_path=unchanged, extra_directory=directory)
 
 
-def build_reader_images(image_bytes: float, directory: Path) -> list[Image]:
+def plan_reader_images(image_bytes: float,
+                       directory: Path) -> tuple[list[LayerPlan], list[list[LayerPlan]]]:
+    """Returns the base layers, and each image's own. The top one has the reader and its lists."""
     plans = plan_layers(int(image_bytes * 1.2))
     base = take_layers(plans[:-1], image_bytes * BASE_SHARE)
     upper, images = plans[len(base):], []
@@ -83,8 +85,15 @@ def build_reader_images(image_bytes: float, directory: Path) -> list[Image]:
         shutil.copy(READER, lists_directory)
         write_lists(lists_directory, list_regular_files(base + own),
                     image_bytes * WORKING_SET_SHARE, seed=index)
-        top = LayerPlan({}, extra_directory=lists_directory.parent)
-        images.append(Image(f"service{index}", "1", build_image([*base, *own, top])))
+        images.append([*own, LayerPlan({}, extra_directory=lists_directory.parent)])
+    return base, images
+
+
+def build_reader_images(image_bytes: float, directory: Path) -> list[Image]:
+    base, plans_by_image = plan_reader_images(image_bytes, directory)
+    images = [Image(f"service{index}", "1", build_image([*base, *plans]))
+              for index, plans in enumerate(plans_by_image)]
+    *own, top = plans_by_image[-1]
     changed = own[-CHANGED_LAYER_COUNT:]
     own[-CHANGED_LAYER_COUNT:] = [
         change_files(plan, image_bytes * CHANGED_SHARE / len(changed), directory / f"new-{index}")

@@ -1,5 +1,6 @@
 // The program of the benchmark's containers. It reads the ranges that its list files name, on one
 // thread, and prints a digest of all their bytes, their byte count, and CLOCK_MONOTONIC in seconds.
+// With $READER_PROFILE set, a second line has that clock at its start, and /proc/self/schedstat.
 //
 // A line of a list file is "read|mmap OFFSET SIZE PATH". Ranges of one file are adjacent.
 
@@ -59,9 +60,14 @@ class InputFile {
   void* mapping_ = nullptr;
 };
 
+double read_clock() {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  const double start_time = read_clock();
   std::uint64_t digest = 0;
   std::uint64_t byte_count = 0;
   std::vector<char> buffer;
@@ -81,7 +87,9 @@ int main(int argument_count, char** arguments) {
       byte_count += size;
     }
   }
-  const std::chrono::duration<double> time = std::chrono::steady_clock::now().time_since_epoch();
-  std::cout << digest << ' ' << byte_count << ' ' << std::fixed << time.count() << '\n';
+  std::cout << digest << ' ' << byte_count << ' ' << std::fixed << read_clock() << '\n';
+  if (::secure_getenv("READER_PROFILE") != nullptr) {
+    std::cout << start_time << ' ' << std::ifstream("/proc/self/schedstat").rdbuf();
+  }
   return 0;
 }

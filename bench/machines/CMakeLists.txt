@@ -1,0 +1,2 @@
+add_executable(machines_index_client index_client.cc)
+target_link_libraries(machines_index_client PRIVATE rackpool_replay)
