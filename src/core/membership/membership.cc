@@ -19,7 +19,9 @@ Epoch choose_first_epoch(const ReplicaValues& epochs) {
 Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& runtime,
                                NodeId node_id, Incarnation predecessor) {
   TimePoint time;
+  std::unique_ptr<ScopedPriorityBoost> boost;
   const auto make_first_lease = [&]() -> Result<std::uint64_t> {
+    if (!boost) boost = std::make_unique<ScopedPriorityBoost>();
     RACKPOOL_ASSIGN(inspection_link, fabric.open_inspection_link());
     const WordExecutor execute = make_executor(*inspection_link);
     if (is_port_word_lost(execute, layout, node_id)) {
@@ -41,7 +43,7 @@ Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& ru
                                        .link_timeout = layout.parameters.lease_duration,
                                        .predecessor = predecessor,
                                        .node_count = layout.get_node_count()}));
-  return Attachment{&fabric, std::move(link), time};
+  return Attachment{&fabric, std::move(link), time, std::move(boost)};
 }
 
 Status check_pool_history(Link& link, const Layout& layout, Epoch seen_epoch) {

@@ -14,6 +14,7 @@
 #include <functional>
 #include <memory>
 
+#include "core/base/priority_boost.h"
 #include "core/base/worker.h"
 #include "core/membership/backup_scan.h"
 #include "core/membership/control_damage.h"
@@ -29,6 +30,9 @@ struct Attachment {
   std::unique_ptr<Link> link;
   // Read before the port was attached. The first lease counts from it.
   TimePoint time;
+  // Of the attaching thread, since no agent renews that lease yet. It began after the fabric's
+  // preparations, because handshakes at real-time priority would starve the machine's other nodes.
+  std::unique_ptr<ScopedPriorityBoost> boost;
 };
 
 // Attaches `node_id` with a record that counts from the moment of attachment.

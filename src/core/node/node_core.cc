@@ -163,9 +163,8 @@ Status NodeCore::join() {
   pool_id_ = layout.geometry.pool_id;
   if (!resources_)
     resources_ = std::make_unique<MemberResources>(*fabric, layout, runtime_, settings_.options);
-  // The lease runs from the attach, and no agent renews it before `start`.
-  std::optional<ScopedPriorityBoost> boost(std::in_place);
   RACKPOOL_ASSIGN(attachment, attach(*fabric, layout));
+  std::unique_ptr<ScopedPriorityBoost> boost = std::move(attachment.boost);
   RACKPOOL_TRY(check_pool_history(*attachment.link, layout, seen_epoch_));
 
   auto member = std::make_shared<Member>(std::move(attachment),

@@ -42,6 +42,10 @@ class ConnectionTable {
   // The socket closes with its last reference.
   void remove_connection(const Pointer& connection);
 
+  [[nodiscard]] std::size_t get_count() const {
+    const std::shared_lock lock(mutex_);
+    return entries_.size();
+  }
   [[nodiscard]] Pointer find_connection(std::uint64_t id) const;
   [[nodiscard]] std::vector<Pointer> list_connections() const;
   // Sets `connections` to those of the loop that have events, after waiting for up to `timeout_ms`.

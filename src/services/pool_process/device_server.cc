@@ -24,6 +24,9 @@ constexpr std::size_t kSendThresholdBytes = std::size_t{128} << 10;
 constexpr std::size_t kMaxUnsentRecordBytes = std::size_t{64} << 20;
 constexpr Duration kReconnectInterval = 20ms;
 constexpr int kStopCheckIntervalMs = 100;
+// A device with more connections does not poll. Its loops would never be idle for long enough to
+// stop, and at their priority a yield leaves the core to no node of the same machine.
+constexpr std::size_t kMaxPollingConnectionCount = 768;
 
 // Heartbeats and leases each have a loop, so that they wait for no other request. The loops of
 // words come next, then those of pages, and then those that compute handshakes.
@@ -144,7 +147,8 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
   void run_loop_round(std::size_t index, LoopState& state) {
     std::vector<ConnectionPointer>& ready = state.ready_connections;
     const auto block = [&] { connections_.wait_for_events(index, ready, kStopCheckIntervalMs); };
-    if (index >= kFirstDataLoop && index < kFirstDataLoop + data_loop_count_) {
+    if (index >= kFirstDataLoop && index < kFirstDataLoop + data_loop_count_ &&
+        connections_.get_count() <= kMaxPollingConnectionCount) {
       state.spin_policy.wait([&] { return connections_.wait_for_events(index, ready, 0); }, block);
     } else {
       block();

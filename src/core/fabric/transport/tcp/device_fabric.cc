@@ -1,15 +1,12 @@
 #include "core/fabric/transport/tcp/device_fabric.h"
 
-#include <sys/socket.h>
-
 #include <boost/container/small_vector.hpp>
-#include <list>
 
 #include "core/base/errors.h"
 #include "core/fabric/shard/sharded_fabric.h"
 #include "core/fabric/shard/wire.h"
 #include "core/fabric/transport/spin_policy.h"
-#include "core/fabric/transport/tcp/message_stream.h"
+#include "core/fabric/transport/tcp/device_connection.h"
 #include "core/fabric/transport/tcp/pacer.h"
 
 namespace rackpool::tcp {
@@ -24,31 +21,21 @@ constexpr Duration kPreconnectTimeout = std::chrono::seconds(5);
 constexpr Duration kMinLastPreconnectTimeout = std::chrono::milliseconds(100);
 
 constexpr std::chrono::microseconds kMaxSpin{1000};
+// A device and lane get another connection while threads share one more often than this.
+constexpr int kMaxCollisionCount = 16;
+constexpr Duration kCollisionInterval = std::chrono::milliseconds(250);
 
 // By Lane. The first message of a connection selects the device's event loop for it.
 constexpr std::array kLaneKinds{MessageKind::lease, MessageKind::shard, MessageKind::pages};
 
-std::size_t get_list_index(std::size_t device, Lane lane) {
-  return device * kLaneKinds.size() + to_integer(lane);
+constexpr std::size_t kLaneCount = kLaneKinds.size();
+constexpr std::size_t kGroupCount = kLaneCount * kMaxDeviceCount;
+
+std::size_t get_group_index(const Call& call) {
+  return to_integer(call.device) * kLaneCount + to_integer(call.lane);
 }
-Lane get_lane(std::size_t list_index) { return static_cast<Lane>(list_index % kLaneKinds.size()); }
-
-// It belongs to one thread while it has pending calls, so no call waits for another thread.
-struct DeviceConnection {
-  DeviceConnection(asio::ssl::context& context, const Result<Endpoint>& endpoint,
-                   std::size_t idle_list_index)
-      : stream(context, endpoint), list_index(idle_list_index) {}
-
-  MessageStream stream;
-  const std::size_t list_index;
-  // The call with the tag `first_tag + i`, or null once it has ended. A response with an earlier
-  // tag is that of a cancelled call.
-  std::vector<Call*> calls;
-  std::uint64_t first_tag = 0;
-  std::size_t pending_count = 0;
-  // Of the latest round trip.
-  TimePoint start_time;
-};
+std::size_t get_device(std::size_t group_index) { return group_index / kLaneCount; }
+Lane get_lane(std::size_t group_index) { return static_cast<Lane>(group_index % kLaneCount); }
 
 // Shared by the channels of one fabric.
 struct DeviceDirectory {
@@ -72,9 +59,9 @@ struct DeviceDirectory {
   Mutex mutex;
   // Those of the pool's location, and then those that only the map has.
   std::vector<std::string> addresses;
-  // By device, the idle connections of closed channels in the lane of words. A join
+  // By device, an idle connection of a closed channel in the lane of words. A join
   // opens three channels in turn, and a handshake costs as much as a hundred requests.
-  std::vector<std::list<DeviceConnection>> spare_connections{kMaxDeviceCount};
+  std::array<TaggedStream, kMaxDeviceCount> spare_streams;
 };
 
 using ConnectionList = boost::container::small_vector<DeviceConnection*, 32>;
@@ -83,83 +70,77 @@ DeviceConnection* get_connection(const Call& call) {
   return std::bit_cast<DeviceConnection*>(call.transport_word);
 }
 
+// No call waits for a handshake while its device and lane have an established connection: in a rack
+// whose nodes are joining, that wait outlasts a read section's deadline. Threads share connections
+// instead. See journal/bugs/handshakes-fenced-nodes-of-devices.md.
 class DeviceChannel final : public shard::Channel {
  public:
   DeviceChannel(std::shared_ptr<DeviceDirectory> directory, std::uint64_t node_count)
       : directory_(std::move(directory)),
         pacer_(get_system_runtime(), node_count),
-        idle_lists_(kLaneKinds.size() * kMaxDeviceCount) {
+        groups_(kGroupCount) {
     if (node_count > 1) connect_devices();
   }
 
   void start(std::span<Call* const> calls) override {
-    ConnectionList connections;
+    boost::container::small_vector<std::size_t, 32> group_indexes;
     for (Call* const call : calls) {
-      const std::size_t list_index = get_list_index(to_integer(call->device), call->lane);
-      if (list_index >= idle_lists_.size()) {
+      call->transport_word = 0;
+      const std::size_t index = get_group_index(*call);
+      if (index >= kGroupCount) {
         call->set_failed();
-        continue;
+      } else if (std::ranges::count(group_indexes, index) == 0) {
+        group_indexes.push_back(index);
       }
-      const auto found = std::ranges::find(connections, list_index, &DeviceConnection::list_index);
-      DeviceConnection& connection =
-          found != connections.end() ? **found : *connections.emplace_back(&acquire(list_index));
-      call->transport_word = std::bit_cast<std::uint64_t>(&connection);
-      connection.stream.queue_message(kLaneKinds[to_integer(call->lane)],
-                                      connection.first_tag + connection.calls.size(), call->request,
-                                      call->payload);
-      connection.calls.push_back(call);
-      ++connection.pending_count;
     }
-    for (DeviceConnection* const connection : connections) {
-      if (is_closed_.load()) connection->stream.abort_connection();
-      connection->start_time = get_system_runtime().get_time();
-      connection->stream.send_queued();
-      if (connection->stream.has_failed()) release(*connection);
+    boost::container::small_vector<Call*, 32> group_calls;
+    for (const std::size_t index : group_indexes) {
+      group_calls.clear();
+      std::ranges::copy_if(calls, std::back_inserter(group_calls),
+                           [&](const Call* call) { return get_group_index(*call) == index; });
+      start_in_group(index, {group_calls.data(), group_calls.size()});
     }
   }
 
   void wait(std::span<Call* const> calls, Duration timeout) override {
-    ConnectionList connections;
-    for (const Call* const call : calls) {
-      if (call->is_pending() && std::ranges::count(connections, get_connection(*call)) == 0)
-        connections.push_back(get_connection(*call));
-    }
     const TimePoint deadline = add_saturating(get_system_runtime().get_time(), timeout);
     const auto block = [&] {
-      while (!receive_responses(connections, deadline - get_system_runtime().get_time()) &&
-             get_system_runtime().get_time() < deadline) {
+      while (!receive_responses(calls, deadline - get_system_runtime().get_time())) {
+        if (get_system_runtime().get_time() < deadline) continue;
+        // The thread that polls a shared connection may be preempted.
+        if (timeout <= Duration::zero()) return;
+        for (const Call* const call : calls) {
+          if (call->is_pending()) get_connection(*call)->receive_responses();
+        }
+        return;
       }
     };
     if (timeout < kMaxSpin || is_lease_thread()) return block();
     thread_local SpinPolicy spin_policy(kMaxSpin);
-    spin_policy.wait([&] { return receive_responses(connections, {}); }, block);
+    spin_policy.wait([&] { return receive_responses(calls, {}); }, block);
   }
 
   void cancel(std::span<Call* const> calls) override {
     for (Call* const call : calls) {
-      if (!call->is_pending() || call->transport_word == 0) continue;
-      DeviceConnection& connection = *get_connection(*call);
-      call->transport_word = 0;
-      *std::ranges::find(connection.calls, call) = nullptr;
-      if (--connection.pending_count == 0) release(connection);
+      if (call->is_pending() && call->transport_word != 0)
+        get_connection(*call)->cancel_call(*call);
     }
   }
 
   void close() override {
     pacer_.stop_pacing();
     const std::scoped_lock lock(mutex_);
-    const std::scoped_lock spare_lock(directory_->mutex);
-    if (is_closed_.exchange(true)) return;
-    for (std::size_t device = 0; device < directory_->addresses.size(); ++device) {
-      std::list<DeviceConnection>& spares = directory_->spare_connections[device];
-      if (std::vector<DeviceConnection*>& idle = idle_lists_[get_list_index(device, Lane::words)];
-          spares.empty() && !idle.empty()) {
-        spares.splice(spares.end(), connections_, find_position(*idle.back()));
-        idle.pop_back();
+    if (std::exchange(is_closed_, true)) return;
+    for (std::size_t index = 0; index < kGroupCount; ++index) {
+      for (const auto& connection : groups_[index].connections) {
+        if (get_lane(index) != Lane::words) {
+          connection->close(nullptr);
+          continue;
+        }
+        const std::scoped_lock spare_lock(directory_->mutex);
+        connection->close(&directory_->spare_streams[get_device(index)]);
       }
     }
-    for (const DeviceConnection& connection : connections_)
-      ::shutdown(connection.stream.get_descriptor(), SHUT_RDWR);
   }
 
   void wait_for_admission(Duration timeout) override { pacer_.wait_for_admission(timeout); }
@@ -167,15 +148,29 @@ class DeviceChannel final : public shard::Channel {
   [[nodiscard]] Duration get_renewal_cost() const override { return 2 * pacer_.get_renewal_cost(); }
 
  private:
-  // No handshake then delays the first renewals, or a failover, in which all nodes ask every device
-  // for the map at once.
+  // The connections of one device and lane. They exist until the channel's destruction.
+  struct Group {
+    std::vector<std::unique_ptr<DeviceConnection>> connections;
+    // How often a thread has found all of them in use since `interval_start`.
+    int collision_count = 0;
+    TimePoint interval_start;
+  };
+  struct Selection {
+    // Reserved for the caller. Null if the channel is closed.
+    DeviceConnection* connection = nullptr;
+    // The caller should advance its handshake.
+    DeviceConnection* additional_connection = nullptr;
+  };
+
+  // No handshake then delays the first renewals, a read section, or a failover, in which all nodes
+  // ask every device for the map at once.
   void connect_devices() {
     const shard::RequestHeader header{.type = shard::RequestType::get_map, .term = kAllOnes};
-    std::vector<Call> calls(2 * directory_->get_device_count());
+    std::vector<Call> calls(kLaneCount * directory_->get_device_count());
     std::vector<Call*> pointers;
     for (Call& call : calls) {
-      call.device = DeviceId{static_cast<std::uint32_t>(pointers.size() / 2)};
-      call.lane = pointers.size() % 2 == 0 ? Lane::words : Lane::lease;
+      call.device = DeviceId{static_cast<std::uint32_t>(get_device(pointers.size()))};
+      call.lane = get_lane(pointers.size());
       call.request = shard::get_value_bytes(header);
       call.state.store(Call::State::pending);
       pointers.push_back(&call);
@@ -183,121 +178,125 @@ class DeviceChannel final : public shard::Channel {
     start(pointers);
     const TimePoint start_time = get_system_runtime().get_time();
     const auto get_elapsed_time = [&] { return get_system_runtime().get_time() - start_time; };
-    while (std::ranges::count_if(calls, &Call::is_pending) > 2 &&
+    while (std::cmp_greater(std::ranges::count_if(calls, &Call::is_pending), kLaneCount) &&
            get_elapsed_time() < kPreconnectTimeout)
       wait(pointers, kMinLastPreconnectTimeout / 10);
     wait(pointers, std::max(get_elapsed_time(), kMinLastPreconnectTimeout));
     cancel(pointers);
   }
 
-  // The caller holds `mutex_`.
-  std::list<DeviceConnection>::iterator find_position(const DeviceConnection& connection) {
-    return std::ranges::find_if(connections_, [&](auto& other) { return &other == &connection; });
+  void start_in_group(std::size_t group_index, std::span<Call* const> calls) {
+    const auto connect = [&] {
+      return std::make_unique<MessageStream>(*directory_->context,
+                                             directory_->find_endpoint(get_device(group_index)));
+    };
+    const Selection selection = select_connection(group_index);
+    if (selection.connection == nullptr)
+      return void(std::ranges::for_each(calls, &Call::set_failed));
+    selection.connection->start_calls(calls, std::ref(connect));
+    if (selection.additional_connection != nullptr)
+      selection.additional_connection->advance_handshake(std::ref(connect));
   }
 
-  // Only the lease lane's requests are all small. The first one of a connection has a handshake.
-  void record_round_trip(const DeviceConnection& connection, TimePoint now) {
-    if (get_lane(connection.list_index) != Lane::lease || connection.first_tag == 0) return;
-    const Duration duration = now - connection.start_time;
+  Selection select_connection(std::size_t group_index) {
+    // A thread usually finds its previous connection unused.
+    thread_local std::array<std::uint16_t, kGroupCount> previous_indexes{};
+    const std::scoped_lock lock(mutex_);
+    if (is_closed_) return {};
+    Group& group = groups_[group_index];
+    DeviceConnection* least_used = nullptr;
+    for (std::size_t step = 0; step < group.connections.size(); ++step) {
+      const std::size_t index = (previous_indexes[group_index] + step) % group.connections.size();
+      DeviceConnection& connection = *group.connections[index];
+      if (!connection.is_established()) continue;
+      if (connection.get_use_count() == 0) {
+        previous_indexes[group_index] = static_cast<std::uint16_t>(index);
+        return {&connection.reserve()};
+      }
+      if (least_used == nullptr || connection.get_use_count() < least_used->get_use_count())
+        least_used = &connection;
+    }
+    if (least_used == nullptr) return {&provide_unestablished_connection(group_index).reserve()};
+    const bool needs_connection = get_lane(group_index) != Lane::lease && count_collision(group);
+    DeviceConnection* const additional_connection =
+        needs_connection ? &provide_unestablished_connection(group_index) : nullptr;
+    return {&least_used->reserve(), additional_connection};
+  }
+
+  // Returns whether collisions are frequent. The caller holds `mutex_`.
+  static bool count_collision(Group& group) {
+    if (const TimePoint now = get_system_runtime().get_time();
+        now - group.interval_start > kCollisionInterval) {
+      group.interval_start = now;
+      group.collision_count = 0;
+    }
+    return ++group.collision_count > kMaxCollisionCount;
+  }
+
+  // A group thus has one handshake at a time. The caller holds `mutex_`.
+  DeviceConnection& provide_unestablished_connection(std::size_t group_index) {
+    auto& connections = groups_[group_index].connections;
+    for (const auto& connection : connections) {
+      if (!connection->is_established()) return *connection;
+    }
+    TaggedStream stream;
+    if (get_lane(group_index) == Lane::words) {
+      const std::scoped_lock spare_lock(directory_->mutex);
+      stream = std::exchange(directory_->spare_streams[get_device(group_index)], {});
+    }
+    return *connections.emplace_back(
+        std::make_unique<DeviceConnection>(kLaneKinds[to_integer(get_lane(group_index))],
+                                           std::move(stream), directory_->was_access_denied));
+  }
+
+  // Only the lease lane's requests are all small.
+  void record_round_trip(Duration duration) {
     shortest_round_trip_.store(std::min(shortest_round_trip_.load(), duration));
     pacer_.record_delay(duration - shortest_round_trip_.load());
   }
 
-  // Waits for any of `connections`, and releases those whose calls have ended. Returns whether that
-  // leaves none.
-  bool receive_responses(ConnectionList& connections, Duration timeout) {
-    if (connections.empty()) return true;
+  // Polls the connections of `calls` that no other thread polls, or else waits for such a thread.
+  // Returns whether no call is pending.
+  bool receive_responses(std::span<Call* const> calls, Duration timeout) {
+    ConnectionList connections;
     boost::container::small_vector<pollfd, 32> requests;
-    for (DeviceConnection* const connection : connections)
-      requests.push_back(connection->stream.get_poll_request());
-    wait_for_sockets({requests.data(), requests.size()}, timeout);
-    const TimePoint now = get_system_runtime().get_time();
-    for (std::size_t index = connections.size(); index-- > 0;) {
-      DeviceConnection& connection = *connections[index];
-      if (requests[index].revents != 0) exchange_messages(connection);
-      if (connection.stream.is_stalled(now)) connection.stream.abort_connection();
-      if (connection.pending_count != 0 && !connection.stream.has_failed()) continue;
-      if (connection.pending_count == 0) record_round_trip(connection, now);
-      release(connection);
-      connections.erase(connections.begin() + static_cast<std::ptrdiff_t>(index));
-    }
-    return connections.empty();
-  }
-
-  static void exchange_messages(DeviceConnection& connection) {
-    connection.stream.send_queued();
-    while (connection.pending_count != 0) {
-      const std::optional<Message> response = connection.stream.receive_message();
-      if (!response) return;
-      const std::uint64_t index = response->header.tag - connection.first_tag;
-      if (index >= connection.calls.size() || connection.calls[index] == nullptr) continue;
-      --connection.pending_count;
-      std::exchange(connection.calls[index], nullptr)->set_response(response->bytes);
-    }
-  }
-
-  DeviceConnection* take_idle_connection(std::size_t list_index) {
-    const std::scoped_lock lock(mutex_);
-    std::vector<DeviceConnection*>& list = idle_lists_[list_index];
-    if (list.empty()) {
-      if (get_lane(list_index) != Lane::words || is_closed_.load()) return nullptr;
-      const std::scoped_lock spare_lock(directory_->mutex);
-      std::list<DeviceConnection>& spares =
-          directory_->spare_connections[list_index / kLaneKinds.size()];
-      if (spares.empty()) return nullptr;
-      connections_.splice(connections_.end(), spares, spares.begin());
-      return &connections_.back();
-    }
-    DeviceConnection* const connection = list.back();
-    list.pop_back();
-    return connection;
-  }
-
-  DeviceConnection& acquire(std::size_t list_index) {
-    while (DeviceConnection* const connection = take_idle_connection(list_index)) {
-      const auto is_stalled = [&] {
-        return connection->stream.is_stalled(get_system_runtime().get_time());
-      };
-      while (is_stalled() && connection->stream.receive_message()) {
+    DeviceConnection* shared_connection = nullptr;
+    std::uint32_t ticket = 0;
+    for (const Call* const call : calls) {
+      if (!call->is_pending()) continue;
+      DeviceConnection* const connection = get_connection(*call);
+      if (std::ranges::count(connections, connection) != 0) continue;
+      const std::uint32_t previous_ticket = connection->get_poll_end_event().get_ticket();
+      if (const std::optional<pollfd> request = connection->try_begin_poll(*call)) {
+        connections.push_back(connection);
+        requests.push_back(*request);
+      } else if (call->is_pending()) {
+        shared_connection = connection;
+        ticket = previous_ticket;
       }
-      if (!is_stalled()) return *connection;
-      connection->stream.abort_connection();
-      release(*connection);
     }
-    std::list<DeviceConnection> node;
-    DeviceConnection& connection =
-        node.emplace_back(*directory_->context,
-                          directory_->find_endpoint(list_index / kLaneKinds.size()), list_index);
-    const std::scoped_lock lock(mutex_);
-    connections_.splice(connections_.end(), node);
-    return connection;
-  }
-
-  // Fails the pending calls, of which only a failed connection has any.
-  void release(DeviceConnection& connection) {
-    for (Call* const call : connection.calls) {
-      if (call != nullptr) call->set_failed();
+    if (!connections.empty()) {
+      wait_for_sockets({requests.data(), requests.size()}, timeout);
+    } else if (shared_connection != nullptr && timeout > Duration::zero()) {
+      shared_connection->get_poll_end_event().wait(ticket, timeout);
     }
-    connection.first_tag += connection.calls.size();
-    connection.calls.clear();
-    const bool has_failed = connection.stream.has_failed();
-    if (has_failed && connection.stream.describe_failure().code == ErrorCode::access_denied)
-      directory_->was_access_denied.store(true);
-    // It is destroyed after the mutex is released.
-    std::list<DeviceConnection> node;
-    const std::scoped_lock lock(mutex_);
-    if (!has_failed) return idle_lists_[connection.list_index].push_back(&connection);
-    node.splice(node.end(), connections_, find_position(connection));
+    const TimePoint now = get_system_runtime().get_time();
+    for (std::size_t index = 0; index < connections.size(); ++index) {
+      const std::optional<Duration> round_trip =
+          connections[index]->end_poll(requests[index].revents != 0, now);
+      if (round_trip && connections[index]->get_kind() == MessageKind::lease)
+        record_round_trip(*round_trip);
+    }
+    return std::ranges::none_of(calls, &Call::is_pending);
   }
 
   const std::shared_ptr<DeviceDirectory> directory_;
   Pacer pacer_;
   std::atomic<Duration> shortest_round_trip_{Duration::max()};
-  std::atomic<bool> is_closed_{false};
   Mutex mutex_;
-  std::list<DeviceConnection> connections_;
-  // By `get_list_index`.
-  std::vector<std::vector<DeviceConnection*>> idle_lists_;
+  bool is_closed_ = false;
+  // By `get_group_index`.
+  std::vector<Group> groups_;
 };
 
 }  // namespace

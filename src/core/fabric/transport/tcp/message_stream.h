@@ -47,6 +47,7 @@ class MessageStream {
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] pollfd get_poll_request();
+  [[nodiscard]] bool is_established() const { return tls_.is_established(); }
   [[nodiscard]] bool has_failed() const { return static_cast<bool>(error_); }
   // Whether the peer has closed the connection, as opposed to resetting it.
   [[nodiscard]] bool has_peer_closed() const { return error_ == asio::error::eof; }
