@@ -168,6 +168,7 @@ void DeviceNetwork::start_device(DeviceId id, const ShardMap& map) {
 void DeviceNetwork::kill_device(DeviceId id, bool is_silent) {
   get_device(id).server.reset();
   get_device(id).is_silent = is_silent;
+  for (Connection& connection : connections_) connection.lease_issuers.erase(id);
   for (const auto& [tag, pending] : pending_calls_) {
     if (pending.has_arrived && pending.call->device == id) send_response(tag, {});
   }
@@ -191,18 +192,20 @@ void DeviceNetwork::close_connection(Connection& connection) {
     const auto& [tag, pending] = *position++;
     if (pending.connection == &connection) finish_call(tag, {});
   }
-  if (connection.incarnation == Incarnation::none) return;
+  if (!connection.node_id) return;
   for (std::uint32_t index = 0; index < devices_.size(); ++index) {
     const DeviceId id{index};
     schedule_action(
-        draw_latency(),
-        [this, id, &connection] {
-          if (get_device(id).server) get_device(id).server->detach_port(connection.incarnation);
-        },
+        draw_latency(), [this, id, &connection] { deliver_close(id, connection); },
         [this, id, &connection] {
           return is_input_blocked(id, true) || find_conditions(connection).is_stalled;
         });
   }
+}
+
+void DeviceNetwork::deliver_close(DeviceId id, const Connection& connection) {
+  const auto issuer = connection.lease_issuers.find(id);
+  if (issuer != connection.lease_issuers.end()) get_device(id).server->detach_port(issuer->second);
 }
 
 void DeviceNetwork::send_request(Call& call, Connection& connection) {
@@ -211,14 +214,19 @@ void DeviceNetwork::send_request(Call& call, Connection& connection) {
   pending_calls_[tag] = {&call, &sender, &connection};
   std::vector<std::byte> request(call.request.begin(), call.request.end());
   for (const Bytes part : call.payload) shard::append_bytes(request, part);
-  connection.incarnation = std::max(
-      connection.incarnation, shard::WireReader(request).read_value<shard::RequestHeader>().issuer);
+  // `is_lease_thread` is false for every simulated thread.
+  const Incarnation lease_issuer =
+      call.lane == shard::Lane::lease || sender.name == "pool-agent"
+          ? shard::WireReader(request).read_value<shard::RequestHeader>().issuer
+          : Incarnation::none;
   if (draw_loss()) return send_response(tag, {});
 
   const auto send_copy = [&](Duration delay, std::uint64_t response_tag) {
     schedule_action(
         delay,
-        [this, id = call.device, request, response_tag, &sender] {
+        [this, id = call.device, request, response_tag, lease_issuer, &sender, &connection] {
+          if (lease_issuer != Incarnation::none && get_device(id).server)
+            connection.lease_issuers[id] = lease_issuer;
           deliver_request(id, request, response_tag, sender);
         },
         [this, id = call.device, &connection] {

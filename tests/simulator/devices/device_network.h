@@ -91,8 +91,9 @@ class DeviceNetwork {
     const Process* process;
     std::optional<NodeId> node_id;
     bool is_closed = false;
-    // The issuer of its requests.
-    Incarnation incarnation = Incarnation::none;
+    // By device, the issuer of the requests that its current process has received in the lease
+    // lane.
+    std::map<DeviceId, Incarnation> lease_issuers;
   };
   struct PendingCall {
     shard::Call* call;
@@ -122,6 +123,7 @@ class DeviceNetwork {
   void send_peer_message(DeviceId source, DeviceId destination,
                          std::function<void(shard::ShardServer&)> deliver);
   void close_connection(Connection& connection);
+  void deliver_close(DeviceId id, const Connection& connection);
 
   Scheduler& scheduler_;
   NetworkOptions options_;

@@ -13,6 +13,8 @@
 //   revoke           Incarnations
 //   set_fault        one FaultChange
 //   replicate        see record.h                        see record.h
+//
+// A head answers a `load_words` without entries once its tail has acknowledged all earlier changes.
 #pragma once
 
 #include <bit>
@@ -96,7 +98,8 @@ struct AttachRequest {
   // Random and not zero. It identifies the repetitions of one attach.
   std::uint64_t nonce = 0;
   // The attach revokes an incarnation that has sent nothing to the root's head for this long. If
-  // its connection closed during a failover and it was the last node, nothing else frees its port.
+  // that device saw no close of its connection and it was the last node, nothing else frees its
+  // port.
   Duration max_silence = Duration::max();
 };
 

@@ -13,6 +13,11 @@ constexpr Duration kWaitSlice = 10ms;
 constexpr Duration kPollInterval = 15ms;
 // Before a refused or failed request is repeated in the same term. It doubles up to kWaitSlice.
 constexpr Duration kMinRetryDelay = 500us;
+// All nodes wait together, at real-time priority, when a device is slow or has failed. So a large
+// rack multiplies those three. The limit keeps one node's polls frequent enough for the detection
+// of an isolated device.
+constexpr std::uint64_t kNodesPerDelayFactor = 128;
+constexpr std::uint64_t kMaxDelayFactor = 4;
 constexpr std::size_t kReservedSlotCount = 1024;
 
 Error decode_failure(Bytes body) {
@@ -54,7 +59,7 @@ class ShardClient::Exchange {
   Status run(const ClientTimeouts& timeouts) {
     RunningTime waited(client_.runtime_);
     Duration silence_start{};
-    Duration retry_delay = kMinRetryDelay;
+    Duration retry_delay = client_.delay_factor_ * kMinRetryDelay;
     std::uint64_t answered_poll_count = client_.answered_poll_count_.load();
     while (!client_.is_closed_.load()) {
       RACKPOOL_TRY(start_attempts());
@@ -65,7 +70,7 @@ class ShardClient::Exchange {
       RACKPOOL_TRY(poll_for_map());
       if (needs_retry_ && client_.maps_->get_version() == map_->version) {
         sleep_for(retry_delay);
-        retry_delay = std::min(2 * retry_delay, kWaitSlice);
+        retry_delay = std::min(2 * retry_delay, client_.delay_factor_ * kWaitSlice);
       }
       waited.advance();
       // The wait for a failover is no silence, because the other devices answer the polls.
@@ -151,8 +156,9 @@ class ShardClient::Exchange {
     prepare_call(request.call, (is_at_tail ? chain.tail : chain.head).device, lane_,
                  std::as_bytes(std::span(request.words)));
     if (!is_at_tail || RACKPOOL_MUTANT(skip_term_check)) return;
-    request.term_check_header = {RequestType::read_lines, 0,          header.shard,
-                                 header.pool_id,          chain.term, issuer_};
+    // Both members receive an empty read as it is.
+    const RequestType type = header.entry_count == 0 ? header.type : RequestType::read_lines;
+    request.term_check_header = {type, 0, header.shard, header.pool_id, chain.term, issuer_};
     prepare_call(request.term_check, chain.head.device, lane_,
                  get_value_bytes(request.term_check_header));
   }
@@ -164,7 +170,7 @@ class ShardClient::Exchange {
         if (call->is_pending()) calls_.push_back(call);
       }
     }
-    if (!calls_.empty()) client_.channel_->wait(calls_, kWaitSlice);
+    if (!calls_.empty()) client_.channel_->wait(calls_, client_.delay_factor_ * kWaitSlice);
   }
 
   // Returns an error if the response ends the whole exchange, and otherwise whether it is a
@@ -268,6 +274,11 @@ ShardClient::ShardClient(Runtime& runtime, std::shared_ptr<MapCache> maps,
   free_slots_.reserve(kReservedSlotCount);
 }
 
+void ShardClient::set_node_count(std::uint64_t node_count) {
+  delay_factor_ = static_cast<int>(
+      std::clamp<std::uint64_t>(node_count / kNodesPerDelayFactor, 1, kMaxDelayFactor));
+}
+
 Status ShardClient::send_batch(RequestBatch& batch, Incarnation issuer, Lane lane,
                                const ClientTimeouts& timeouts) {
   const bool needs_slots = std::ranges::any_of(batch.get_requests(), &ShardRequest::needs_slot);
@@ -301,7 +312,8 @@ void ShardClient::release_slots(RequestBatch& batch) {
 std::optional<DeviceId> ShardClient::claim_poll(const ShardMap& map) {
   const TimePoint now = runtime_.get_time();
   TimePoint due_time = next_poll_time_.load();
-  if (now < due_time || !next_poll_time_.compare_exchange_strong(due_time, now + kPollInterval))
+  if (now < due_time ||
+      !next_poll_time_.compare_exchange_strong(due_time, now + delay_factor_ * kPollInterval))
     return std::nullopt;
   DeviceId device{};
   for (std::uint32_t attempt = 0; attempt < map.device_count; ++attempt) {

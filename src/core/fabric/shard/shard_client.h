@@ -23,6 +23,8 @@ class ShardClient {
   [[nodiscard]] MapCache& get_maps() const { return *maps_; }
   [[nodiscard]] const std::atomic<bool>& get_closed_flag() const { return is_closed_; }
 
+  // As in AttachOptions. It precedes the first `send_batch`.
+  void set_node_count(std::uint64_t node_count);
   // Returns when every request of `batch` has succeeded. After an error, any of them may have taken
   // effect, or may still do so. It is `fenced` if `issuer` is detached or the client is closed.
   [[nodiscard]] Status send_batch(RequestBatch& batch, Incarnation issuer, Lane lane,
@@ -45,6 +47,7 @@ class ShardClient {
   // Notified by `close`.
   EventCount close_event_{runtime_};
 
+  int delay_factor_ = 1;
   std::atomic<TimePoint> next_poll_time_;
   std::atomic<std::uint32_t> poll_count_;
   std::atomic<std::uint64_t> answered_poll_count_{0};

@@ -1,5 +1,6 @@
 #include "core/fabric/shard/shard_server.h"
 
+#include "core/base/monotonic_count.h"
 #include "core/fabric/shard/replica.h"
 
 namespace rackpool::shard {
@@ -77,6 +78,8 @@ class ShardServer::Implementation {
   std::mutex control_mutex;
   std::atomic<bool> has_node_request{false};
   std::atomic<std::uint64_t> poll_count{0};
+  // By node id, the latest incarnation that has closed a connection of the lease lane.
+  std::array<MonotonicCount, kMaxNodeCount> closed_incarnations;
 
  private:
   struct alignas(kLineBytes) Slot {
@@ -96,7 +99,7 @@ ShardServer::~ShardServer() = default;
 
 std::optional<std::size_t> ShardServer::handle_request(Bytes message, const ReplyAddress& address,
                                                        ResponseBuffer& buffer) {
-  const std::optional<Request> request = Request::parse(message);
+  std::optional<Request> request = Request::parse(message);
   if (!request) {
     return write_response(
         buffer, make_failure_response(
@@ -121,9 +124,14 @@ std::optional<std::size_t> ShardServer::handle_request(Bytes message, const Repl
                                                      " was replaced by pool ", pool_id)}));
   }
   if (is_map_request) return write_response(buffer, implementation_->answer_map_request(header));
-  if (const std::shared_ptr<Replica> replica = implementation_->find_replica(header.shard))
-    return replica->handle_request(*request, address, buffer);
-  return write_response(buffer, make_response(ResponseStatus::wrong_term));
+  const std::shared_ptr<Replica> replica = implementation_->find_replica(header.shard);
+  if (!replica) return write_response(buffer, make_response(ResponseStatus::wrong_term));
+  if (header.type == RequestType::attach) {
+    const std::uint64_t node_id = request->get_entry<AttachRequest>(0).node_id % kMaxNodeCount;
+    request->closed_incarnation =
+        Incarnation{implementation_->closed_incarnations[node_id].get_value()};
+  }
+  return replica->handle_request(*request, address, buffer);
 }
 
 void ShardServer::handle_peer_response(Bytes response) {
@@ -136,6 +144,8 @@ void ShardServer::handle_peer_response(Bytes response) {
 }
 
 void ShardServer::detach_port(Incarnation incarnation) {
+  implementation_->closed_incarnations[to_integer(get_node_id(incarnation))].raise_to(
+      to_integer(incarnation));
   if (const std::shared_ptr<Replica> root = implementation_->find_replica(kRootShard))
     root->detach_port(incarnation);
 }

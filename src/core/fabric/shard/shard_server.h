@@ -128,7 +128,8 @@ class ShardServer {
                                                           ResponseBuffer& buffer);
   void handle_peer_response(Bytes response);
   // To be called when a node has closed a connection of the lease lane, with the `issuer` of its
-  // latest request that had one. It has an effect only on the root's head.
+  // latest request that had one. The root's head detaches the port at once. A device that becomes
+  // the head later revokes it at the next attach of that node id.
   void detach_port(Incarnation incarnation);
   // To be called every kTickInterval. It retransmits lost records.
   void handle_tick();

@@ -182,8 +182,8 @@ std::vector<std::byte> ShardState::execute_request(const Request& request,
   if (header.status != ResponseStatus::success) return make_response(header.status);
   switch (request.header.type) {
     case RequestType::attach: {
-      const Result<AttachResponse> result =
-          attach_port(request.get_entry<AttachRequest>(0), measure_silence);
+      const Result<AttachResponse> result = attach_port(
+          request.get_entry<AttachRequest>(0), request.closed_incarnation, measure_silence);
       if (!result) return make_failure_response(result.error());
       append_value(response, *result);
       break;
@@ -295,6 +295,7 @@ void ShardState::finish_revocations(const Request& request) {
 }
 
 Result<AttachResponse> ShardState::attach_port(const AttachRequest& request,
+                                               Incarnation closed_incarnation,
                                                const SilenceMeter& measure_silence) {
   if (shard_ != kRootShard || request.nonce == 0)
     return make_error(ErrorCode::invalid_argument, "an attach needs the root shard and a nonce");
@@ -308,7 +309,7 @@ Result<AttachResponse> ShardState::attach_port(const AttachRequest& request,
     return AttachResponse{port.incarnation, 0, faults.word};
   RACKPOOL_TRY(faults.check_attachable(node_id));
   if ((port.state != PortState::attached || port.incarnation == request.predecessor ||
-       measure_silence(node_id) > request.max_silence) &&
+       port.incarnation == closed_incarnation || measure_silence(node_id) > request.max_silence) &&
       executor_.begin_revocation(port.incarnation)) {
     return AttachResponse{port.incarnation, 1, faults.word};
   }

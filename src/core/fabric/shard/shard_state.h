@@ -28,6 +28,8 @@ struct Request {
   Bytes data;
   // Of a successful read's response.
   std::size_t response_bytes = sizeof(ResponseHeader);
+  // For an attach, the node id's latest incarnation that has closed a connection to this device.
+  Incarnation closed_incarnation = Incarnation::none;
 };
 
 [[nodiscard]] std::vector<std::byte> make_response(ResponseStatus status, Bytes body = {});
@@ -94,6 +96,7 @@ class ShardState {
   void begin_revocations(const Request& request, std::vector<std::byte>& response);
   void finish_revocations(const Request& request);
   [[nodiscard]] Result<AttachResponse> attach_port(const AttachRequest& request,
+                                                   Incarnation closed_incarnation,
                                                    const SilenceMeter& measure_silence);
   [[nodiscard]] Status change_fault(const FaultChange& change);
 

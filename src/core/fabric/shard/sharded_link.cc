@@ -84,6 +84,7 @@ Status ShardedLink::attach(const AttachOptions& options, std::uint64_t first_rec
       options.link_timeout > Duration::zero() ? options.link_timeout : Duration::max();
   const AttachRequest entry{to_integer(options.node_id), first_record_word, options.predecessor,
                             runtime_.get_random() | 1, 2 * std::min(timeout, Duration::max() / 2)};
+  client_.set_node_count(options.node_count);
   AttachResponse response;
   do {
     RequestBatch batch(map_.get_shard_count());
@@ -100,8 +101,9 @@ Status ShardedLink::attach(const AttachOptions& options, std::uint64_t first_rec
 
   incarnation_ = response.incarnation;
   timeouts_ = {timeout, std::max(timeout, kMaxFailoverWait)};
-  // The head thus learns whose connection this is, and detaches the port when it closes.
+  // Both members of the root thus learn whose connections these are, and notice when they close.
   RequestBatch batch(map_.get_shard_count());
+  batch.add_request(RequestType::load_words, kRootShard);
   const ShardRequest& request = batch.add_request(RequestType::get_map, kRootShard);
   if (send_batch(batch, Lane::lease)) client_.get_maps().offer_map(request.call.body);
   load_lost_shards();
@@ -167,7 +169,7 @@ void ShardedLink::execute_operations(std::span<WordOperation> operations, bool i
   }
 }
 
-// An empty read reaches both members.
+// An empty load reaches both members, and waits while the head cannot reach the tail.
 void ShardedLink::wait_for_shards() {
   const std::shared_ptr<const ShardMap> map = client_.get_maps().get_map();
   RequestBatch batch(map_.get_shard_count());
