@@ -210,7 +210,12 @@ void BlockChecker::end_section(TaskState& task) {
 
 void BlockChecker::handle_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) {
   if (!is_index_word(offset)) return;
-  if (is_marker(word) && marker_meanings_.contains(offset)) word = marker_meanings_.at(offset);
+  if (const auto settled = settled_markers_.find({offset, word});
+      settled != settled_markers_.end() && pool_.get_device().get_word(offset).load() != word) {
+    word = settled->second;
+  } else if (is_marker(word) && marker_meanings_.contains(offset)) {
+    word = marker_meanings_.at(offset);
+  }
   if (!is_committed(word)) return;
   TaskState& task = get_task_state(scheduler_.get_current_task());
   if (!task.is_in_section) task.unprotected_load_times[word] = scheduler_.get_time();
@@ -288,6 +293,7 @@ void BlockChecker::change_index_word(Incarnation issuer, PoolOffset slot, std::u
   tentative_slots_.erase(slot);
   if (is_tentative(current)) tentative_slots_[slot] = issuer;
   if (is_marker(previous)) {
+    if (pool_.has_back_end()) settled_markers_[{slot, previous}] = current;
     if (marker_meanings_.extract(slot).mapped() == current) return;
     recorder_.report_violation("atomicity", format_incarnation(issuer), " replaced the marker at ",
                                format_hex(to_integer(slot)),

@@ -107,6 +107,9 @@ class BlockChecker final : public PoolObserver {
   std::map<PoolOffset, Incarnation> tentative_slots_;
   // The slots that hold a marker, and the word that each stands for.
   std::map<PoolOffset, std::uint64_t> marker_meanings_;
+  // By slot and marker, the word that replaced it. On several devices, a load is reported when its
+  // call returns, which may be after that.
+  std::map<std::pair<PoolOffset, std::uint64_t>, std::uint64_t> settled_markers_;
 };
 
 }  // namespace rackpool::simulation

@@ -224,6 +224,9 @@ Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count) {
   draw_workload(random, configuration);
   if (configuration.device_count > 2) configuration.move_count = random.draw_from({0, 0, 10, 60});
   configuration.has_single_copies = configuration.device_count > 1 && random.draw_percent(50);
+  // Only its checksums reveal that a page has lost its single copy since the load of its header.
+  configuration.has_checksums |=
+      configuration.has_single_copies && configuration.device_fault_count != 0;
   if (seed % kFirstGrowthSeed >= kFirstResizeSeed && seed < kFirstShardedSeed)
     draw_resize(random, configuration);
   return configuration;
