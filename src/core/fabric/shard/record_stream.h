@@ -24,6 +24,7 @@ class RecordStream {
       : transport_(transport), receiver_(receiver), header_(header) {}
 
   [[nodiscard]] std::uint64_t get_acknowledged_count() const { return acknowledged_count_; }
+  [[nodiscard]] bool has_unacknowledged_records() const { return !entries_.empty(); }
   // Sends the next record, which is a RecordBuilder's, and returns its number.
   std::uint64_t send_record(std::vector<std::byte> record, RecordPosition position,
                             std::optional<DeferredResponse> response);

@@ -48,13 +48,22 @@ std::optional<std::size_t> Replica::try_read(const Request& request, ResponseBuf
   return size;
 }
 
+bool Replica::must_wait_for_records(const RequestHeader& header) {
+  if (header.type != RequestType::load_words || header.entry_count != 0 ||
+      head_term_.load() != header.term) {
+    return false;
+  }
+  const std::scoped_lock lock(mutex_);
+  return stream_ && stream_->has_unacknowledged_records();
+}
+
 std::optional<std::size_t> Replica::handle_request(const Request& request,
                                                    const ReplyAddress& address,
                                                    ResponseBuffer& buffer) {
   const RequestHeader& header = request.header;
   if (header.term == 0) return write_status(buffer, ResponseStatus::wrong_term);
   if (header.type == RequestType::replicate) return apply_record(request, address, buffer);
-  if (request.is_read()) {
+  if (request.is_read() && !must_wait_for_records(header)) {
     if (const std::optional<std::size_t> size = try_read(request, buffer)) return size;
   }
   return execute_in_stream(request, address, buffer);
@@ -66,10 +75,10 @@ std::optional<std::size_t> Replica::execute_in_stream(const Request& request,
   const RequestHeader& header = request.header;
   const std::scoped_lock lock(mutex_);
   // The sender of a read at a head that omits lines has not yet seen that the tail is complete.
-  const bool is_served = is_receiver_
-                             ? request.is_read() && stream_ && term_ == header.term
-                             : head_term_.load() == header.term &&
-                                   !(request.is_read() && state_.get_segments().omits_lines());
+  const bool is_served = is_receiver_ ? request.is_read() && stream_ && term_ == header.term
+                                      : head_term_.load() == header.term &&
+                                            !(request.is_read() && header.entry_count != 0 &&
+                                              state_.get_segments().omits_lines());
   if (!is_served) return write_status(buffer, ResponseStatus::wrong_term);
   begin_record(request.entries.size() + request.data.size() + sizeof(ItemHeader) +
                sizeof(ResultKey));

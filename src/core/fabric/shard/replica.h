@@ -40,6 +40,8 @@ class Replica {
   [[nodiscard]] bool adopt_chain(const ReplicaChain& chain) noexcept;
 
  private:
+  // Whether it is an empty `load_words` at a head whose changes wait for the tail.
+  [[nodiscard]] bool must_wait_for_records(const RequestHeader& header);
   // Returns the size of the response, or nullopt if the replica does not serve the read's term.
   [[nodiscard]] std::optional<std::size_t> try_read(const Request& request, ResponseBuffer& buffer);
   [[nodiscard]] std::optional<std::size_t> execute_in_stream(const Request& request,
