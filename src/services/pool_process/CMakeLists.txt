@@ -2,7 +2,8 @@
 
 find_package(CLI11 REQUIRED)
 
-add_library(rackpool_pool_process STATIC client_connection.cc client_session.cc pipe_server.cc
+add_library(rackpool_pool_process STATIC client_connection.cc client_session.cc
+                                         device_connections.cc device_server.cc pipe_server.cc
                                          pool_server.cc pool_service.cc)
 target_link_libraries(rackpool_pool_process PUBLIC rackpool_core PRIVATE OpenSSL::SSL)
 
@@ -11,7 +12,6 @@ set_target_properties(rackpool_pool PROPERTIES OUTPUT_NAME rackpool-pool)
 target_compile_options(rackpool_pool PRIVATE -O1)
 target_link_libraries(rackpool_pool PRIVATE rackpool_control rackpool_pool_process CLI11::CLI11)
 
-add_executable(rackpool-device device_connections.cc device_main.cc device_process.cc
-                               device_server.cc process_setup.cc)
+add_executable(rackpool-device device_main.cc device_process.cc process_setup.cc)
 target_link_libraries(rackpool-device PRIVATE rackpool_control rackpool_device rackpool_pool_process
                                               OpenSSL::SSL)
