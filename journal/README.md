@@ -238,6 +238,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A restore by root disabled a user's durable witness](bugs/root-restore-disabled-the-witness.md)
 - [A shutdown with a running application left the pool file marked as in use](bugs/shutdown-with-an-application-left-file-in-use.md)
 - [A snapshot missed a key that was inserted and erased between its passes](bugs/snapshot-missed-a-short-lived-key.md)
+- [A scan missed a key that was renewed as it expired](bugs/scan-missed-a-renewed-key.md)
 - [`WATCH` missed a key that was inserted and erased before `EXEC`](bugs/watch-missed-a-short-lived-key.md)
 - [An application without a main thread accepted a stale pool file](bugs/stale-file-without-a-main-thread.md)
 - [An orderly stop left the pool file marked as in use](bugs/stop-left-pool-file-in-use.md)

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
-#include "core/index/value_scanner.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 
@@ -48,32 +47,6 @@ Result<ValueInfo> get_value(detail::SessionState& session, Key key, MutableBytes
   static_cast<void>(session.is_inherited() ? detail::fail_inherited_requests<Lookup>({&lookup, 1})
                                            : session.look_up(ObjectKind::value, {&lookup, 1}));
   return std::move(lookup.result);
-}
-
-// The result may point into `unexpired_entries`.
-Result<std::span<const ScanEntry>> read_scan_step(detail::SessionState& session,
-                                                  ValueScanner& scanner,
-                                                  std::vector<ScanEntry>& unexpired_entries) {
-  Member& member = session.get_member();
-  std::span<const ScanEntry> entries;
-  const ExpiryTime start_time = member.clock.get_lower_bound();
-  {
-    const SectionGuard section(session.get_sections());
-    entries = scanner.read_entries();
-  }
-  if (!member.port.confirm_round_trips()) return member.make_fenced_error();
-  if (std::ranges::all_of(
-          entries, [](const ScanEntry& entry) { return entry.info.expiry == ExpiryTime::never; }))
-    return entries;
-  RACKPOOL_TRY(session.erase_expired_entries(entries, start_time, unexpired_entries));
-  return unexpired_entries;
-}
-
-tl::unexpected<Error> make_scan_error(const Port& port, std::string_view damaged_count) {
-  if (const Error* const loss = port.get_shard_loss()) return tl::unexpected(*loss);
-  return make_error(ErrorCode::corrupt,
-                    concatenate("the scan found ", damaged_count,
-                                " damaged values or index buckets; `rackpool check` lists them"));
 }
 
 }  // namespace
@@ -169,44 +142,6 @@ Status Session::get_batch(std::span<Lookup> lookups) { return get_values(*state_
 Status Session::get_snapshot(std::span<Lookup> lookups) {
   if (state_->is_inherited()) return detail::fail_inherited_requests(lookups);
   return state_->get_snapshot(lookups);
-}
-
-Status Session::scan(const ScanOptions& options,
-                     const std::function<bool(const ScanEntry&)>& visit) {
-  RACKPOOL_TRY(ValueScanner::check_options(options));
-  RACKPOOL_TRY(check_attached());
-  Member& member = state_->get_member();
-  ValueScanner scanner(member.port, member.layout, options);
-  std::vector<ScanEntry> unexpired_entries;
-  while (!scanner.is_finished()) {
-    RACKPOOL_ASSIGN(entries, read_scan_step(*state_, scanner, unexpired_entries));
-    if (!std::ranges::all_of(entries, std::cref(visit))) return {};
-    RACKPOOL_TRY(state_->check_process());
-  }
-  if (scanner.get_damaged_count() == 0) return {};
-  return make_scan_error(member.port, std::to_string(scanner.get_damaged_count()));
-}
-
-// A cursor is twice the next bucket, plus one once damage has been found.
-Result<std::uint64_t> Session::resume_scan(const ScanOptions& options, std::uint64_t cursor,
-                                           const std::function<bool(const ScanEntry&)>& visit) {
-  constexpr int kMaxStepCount = 32;
-  RACKPOOL_TRY(ValueScanner::check_options(options));
-  RACKPOOL_TRY(check_attached());
-  Member& member = state_->get_member();
-  ValueScanner scanner(member.port, member.layout, options);
-  scanner.skip_to_bucket(cursor / 2);
-  if (scanner.is_finished() && cursor % 2 != 0) return make_scan_error(member.port, "some");
-  std::vector<ScanEntry> unexpired_entries;
-  bool should_continue = true;
-  for (int step = 0; step < kMaxStepCount && should_continue && !scanner.is_finished(); ++step) {
-    RACKPOOL_ASSIGN(entries, read_scan_step(*state_, scanner, unexpired_entries));
-    for (const ScanEntry& entry : entries) should_continue &= visit(entry);
-    RACKPOOL_TRY(state_->check_process());
-  }
-  const bool has_damage = cursor % 2 != 0 || scanner.get_damaged_count() != 0;
-  if (scanner.is_finished() && !has_damage) return 0;
-  return 2 * scanner.get_next_bucket() + (has_damage ? 1 : 0);
 }
 
 Status Session::grow_index(

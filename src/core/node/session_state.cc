@@ -163,22 +163,6 @@ Status SessionState::erase_expired_values(std::span<Lookup> lookups,
   }
 }
 
-Status SessionState::erase_expired_entries(std::span<const ScanEntry> entries,
-                                           ExpiryTime start_time,
-                                           std::vector<ScanEntry>& unexpired_entries) {
-  unexpired_entries.clear();
-  std::vector<Key> keys;
-  for (const ScanEntry& entry : entries) {
-    const ExpiryTime expiry = remove_placeholder_bit(entry.info.expiry);
-    if (expiry <= start_time && member_->clock.has_expired(expiry)) {
-      keys.push_back(entry.key);
-    } else if (!is_placeholder(entry.info.expiry)) {
-      unexpired_entries.push_back(entry);
-    }
-  }
-  return keys.empty() ? Status() : get_writer().erase_expired_values(keys);
-}
-
 [[gnu::cold]] bool SessionState::finish_deferred_lookups(ObjectKind kind, std::span<Lookup> lookups,
                                                          std::span<FoundObject> found,
                                                          TransactionPause* pause) {

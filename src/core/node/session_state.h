@@ -44,11 +44,6 @@ class SessionState : public ProcessLocalState<SessionState> {
   void begin_read();
   // Reads a range of an object that the open section has found.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
-  // Erases those of a scan's `entries` that had expired at `start_time`, before they were read, and
-  // copies the others, except placeholders, to `unexpired_entries`.
-  [[nodiscard]] Status erase_expired_entries(std::span<const ScanEntry> entries,
-                                             ExpiryTime start_time,
-                                             std::vector<ScanEntry>& unexpired_entries);
 
  private:
   // As `get_batch` and `look_up`, but they return placeholders as values if `shows_placeholders`.

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr std::uint32_t kNodeCount = 3;
 constexpr Duration kMaxLateness = 1s;
+constexpr Duration kMaxCallDuration = 1ms;
+constexpr std::string_view kRenewedValue = "renewed value";
 
 // Writes each key once, and checks every read against the virtual time.
 class ExpiryScenario {
@@ -85,6 +87,37 @@ class ExpiryScenario {
     }
   }
 
+  // The writer pauses in a conditional put until the value has expired, and resumes during a scan.
+  // If that put succeeds, the key has existed throughout.
+  void renew_beside_scan(std::uint32_t writer_id, std::uint32_t scanner_id) {
+    constexpr Key kKey{"tenant", "renewed"};
+    Scheduler& scheduler = world_.scheduler;
+    Version version;
+    run_in_session(writer_id, [&](Session& session) {
+      version = session.put(kKey, {}, {}, session.compute_expiry(20ms).value()).value();
+    });
+    bool was_renewed = false;
+    NodeProcess& writer = get_process(writer_id);
+    const Task& writer_task = scheduler.start_task(writer.process, "writer", [&] {
+      Session session = writer.node->open_session().value();
+      was_renewed = session.put(kKey, to_bytes(kRenewedValue), version).has_value();
+    });
+    scheduler.sleep_for(world_.random.draw_duration(kMaxCallDuration));
+    writer.process.is_paused = true;
+    scheduler.sleep_for(100ms);
+    bool was_visited = false;
+    NodeProcess& scanner = get_process(scanner_id);
+    const Task& scanner_task = scheduler.start_task(scanner.process, "scanner", [&] {
+      Session session = scanner.node->open_session().value();
+      was_visited = is_visited(session, kKey, {.reads_values = world_.random.draw_percent(50)});
+    });
+    scheduler.sleep_for(world_.random.draw_duration(kMaxCallDuration));
+    scheduler.resume_process(writer.process);
+    scheduler.join_task(writer_task);
+    scheduler.join_task(scanner_task);
+    require_condition(!was_renewed || was_visited, "a scan missed a key that was renewed in time");
+  }
+
   void require_condition(bool holds, const char* message) {
     if (!holds) world_.recorder.report_violation("scenario", message);
   }
@@ -107,17 +140,22 @@ class ExpiryScenario {
     });
   }
 
+  bool is_visited(Session& session, Key key, const ScanOptions& options = {}) {
+    bool was_visited = false;
+    const Status status = session.scan(options, [&](const ScanEntry& entry) {
+      was_visited |= entry.key.name == key.name;
+      const bool has_bytes = options.reads_values && entry.info.size != 0;
+      require_condition(std::ranges::equal(entry.value, to_bytes(has_bytes ? kRenewedValue : "")),
+                        "a scan returned wrong bytes");
+      return true;
+    });
+    require_condition(status.has_value(), "a scan failed");
+    return was_visited;
+  }
+
   bool has_value(Session& session, Key key) {
     const int call_index = world_.random.draw_between(0, 15);
-    if (call_index == 0) {
-      bool was_visited = false;
-      const Status status = session.scan({}, [&](const ScanEntry& entry) {
-        was_visited |= entry.key.name == key.name;
-        return true;
-      });
-      require_condition(status.has_value(), "a scan failed");
-      return was_visited;
-    }
+    if (call_index == 0) return is_visited(session, key);
     std::array<Lookup, 2> lookups{{{key}, {{"tenant", "absent"}}}};
     const Status status = call_index < 4   ? session.erase(key, Version{1, 1})
                           : call_index < 8 ? session.get_batch(lookups).and_then([&] {
@@ -197,6 +235,16 @@ TEST(ExpiryTest, TheDowntimeOfAllNodesCountsOnce) {
     scenario.start_all_nodes();
     scenario.run_load(6s);
     scenario.require_condition(scenario.is_value_absent(0), "the first value has not expired");
+  });
+}
+
+TEST(ExpiryTest, AScanVisitsAKeyThatIsRenewedAsItExpires) {
+  expect_no_violation([](World&, ExpiryScenario& scenario) {
+    // The pool's time must advance while the writer is paused.
+    scenario.put_value(0, 1h);
+    const std::uint32_t scanner_id = scenario.find_timekeeper();
+    for (int count = 0; count < 100; ++count)
+      scenario.renew_beside_scan((scanner_id + 1) % kNodeCount, scanner_id);
   });
 }
 
