@@ -46,6 +46,10 @@ class DeadlineChecker final : public PoolObserver {
   // Called when an object that `incarnation` linked at `link_time` leaves its fault box.
   void check_sealed(Incarnation incarnation, Duration link_time);
 
+  [[nodiscard]] bool is_impaired(NodeId node_id) const {
+    return nodes_[to_integer(node_id)].impairment_count != 0;
+  }
+
   void handle_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
 
  private:

@@ -21,8 +21,7 @@ class HealthyPhase {
 
   void run() {
     wait_for_renewals();
-    world_.wait_until([this] { return !world_.get_levels().get_state().is_pending; }, "liveness",
-                      [] { return "a level of the index stays pending"; });
+    wait_for_levels();
     if (world_.configuration.format.has_pins) release_all_pins();
     if (world_.random.draw_percent(20)) stall_machine();
     for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id) {
@@ -120,6 +119,17 @@ class HealthyPhase {
       return load_word(world_.layout.safe_epoch) > stable_epoch + 2;
     };
     world_.wait_until(is_stable, "liveness", [] { return "the grace period does not advance"; });
+  }
+
+  // Only a `grow_index` that succeeds waits until every node inserts into the new level. Each agent
+  // loads the level's state once in 8 epochs.
+  void wait_for_levels() {
+    world_.wait_until([this] { return !world_.get_levels().get_state().is_pending; }, "liveness",
+                      [] { return "a level of the index stays pending"; });
+    if (!world_.configuration.has_growth) return;
+    const std::uint64_t adoption_epoch = load_word(world_.layout.epoch) + 8 + 1;
+    world_.wait_until([&] { return load_word(world_.layout.safe_epoch) > adoption_epoch; },
+                      "liveness", [] { return "the grace period does not advance"; });
   }
 
   // Nodes that share a machine stop and resume together. That is no fault of any of them, so the

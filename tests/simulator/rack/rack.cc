@@ -98,8 +98,9 @@ void Rack::run_node(NodeProcess& process) {
   Duration silence_end_time{};
   while (!process.is_leaving) {
     // Without a node that can fence it, only AttachRequest::max_silence at one head ends the wait.
-    if (world_.devices && std::ranges::none_of(processes_, [](const NodeProcess* other) {
-          return other != nullptr && other->node != nullptr;
+    if (world_.devices && std::ranges::none_of(processes_, [this](const NodeProcess* other) {
+          return other != nullptr && other->node != nullptr &&
+                 !world_.deadlines.is_impaired(other->id);
         })) {
       const Duration now = world_.deadlines.get_serving_time();
       const ChainMember head = world_.devices->get_map().get_chain(kRootShard).head;
