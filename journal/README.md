@@ -55,6 +55,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [The pool reported redundancy while an exclusion was under way](bugs/redundancy-during-an-exclusion.md)
 - [A drain left uneven replica counts](bugs/drain-left-uneven-replica-counts.md)
 - [A shard's members differed after the last bucket of a level](bugs/level-padding-differed-between-members.md)
+- [Failures of new seeds on several devices](bugs/seeds-of-several-devices.md)
+- [Handshakes and polls fenced the nodes of a large rack on several devices](bugs/handshakes-fenced-nodes-of-devices.md)
 - [A restore dropped levels of the index without a report](bugs/restore-dropped-levels-silently.md)
 - [Repeated commands excluded a new device](bugs/attaches-excluded-a-new-device.md)
 - [A lost shard kept `up` from starting a kept pool](bugs/lost-shard-blocked-up.md)
