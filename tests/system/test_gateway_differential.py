@@ -136,6 +136,28 @@ def test_watches_of_two_connections_behave_as_in_redis(servers):
         assert actual.call(*command) == expected.call(*command), (index, command)
 
 
+@pytest.mark.parametrize("setup", [("DEL", "a"), ("SET", "a", 1), ("SET", "a", 1, "EX", 1000)],
+                         ids=["absent", "persistent", "expiring"])
+def test_commands_abort_the_same_watches_as_in_redis(servers, setup):
+    pairs = [(connect(), connect()) for connect in servers]
+    commands = [("SET", "a", 1, *condition, *expiry)
+                for condition in ((), ("NX",), ("XX",), ("GET",))
+                for expiry in ((), ("KEEPTTL",), ("EX", 1000), ("PXAT", 1), ("EXAT", 1))]
+    commands += [(name, "a", time, *condition)
+                 for name in ("EXPIRE", "PEXPIREAT") for time in (-1, 0, 2000)
+                 for condition in ((), ("NX",), ("XX",), ("GT",), ("LT",))]
+    commands += [(name, "a") for name in ("GET", "DEL", "UNLINK", "PERSIST", "TTL", "INCR")]
+    commands += [(name, "a", 0) for name in ("SETNX", "MSET", "DEL", "INCRBY", "INCRBYFLOAT")]
+    for command in commands:
+        for pipeline in ([command], [("MULTI",), command, ("GET", "b"), ("EXEC",)]):
+            replies = []
+            for watcher, writer in pairs:
+                watcher.run_pipeline([setup, ("WATCH", "a")])
+                writer.run_pipeline(pipeline)
+                replies.append(watcher.run_pipeline([("MULTI",), ("EXEC",)]))
+            assert replies[0] == replies[1], pipeline
+
+
 def test_scan_selects_the_keys_that_redis_does(servers):
     actual, expected = (connect() for connect in servers)
     for connection in (actual, expected):

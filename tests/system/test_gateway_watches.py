@@ -1,12 +1,15 @@
 """WATCH of a key that is absent."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from gateway_driver import Connection, Gateway
 from rack_driver import EXIT_NOT_FOUND, wait_until
+
+PLACEHOLDER_TIME_TO_LIVE_S = 10
 
 
 @pytest.fixture(name="gateway")
@@ -32,6 +35,9 @@ def test_watch_notices_an_absent_key_that_is_inserted_and_erased(create_rack, op
                      [("MSET", "a", 1, "c", 1), ("DEL", "a", "c")],
                      [("MULTI",), ("SET", "a", 1), ("DEL", "a"), ("EXEC",)],
                      [("SET", "a", 1, "PX", 1)],
+                     [("SET", "a", 1, "PXAT", 1)],
+                     [("SET", "a", 1, "NX", "GET", "EXAT", 1)],
+                     [("MULTI",), ("SET", "a", 1, "PXAT", 1), ("GET", "c"), ("EXEC",)],
                      [("SET", "a", 1), ("DEL", "a"), ("WATCH", "a")]):
         assert watcher.run_pipeline([("WATCH", "a"), ("EXISTS", "a")]) == ["OK", 0]
         writer.run_pipeline(commands)
@@ -95,6 +101,80 @@ def test_watch_takes_a_key_of_the_quota_until_its_last_watcher_ends(create_rack)
             watcher.run_pipeline(commands) if commands else watcher.close()
         wait_until(lambda: writer.call("SET", "c", 1) == "OK")
         assert writer.call("DEL", "c") == 1
+
+
+def fill_quota_with_watches(gateway: Gateway, key_count: int) -> Connection:
+    """Returns the watcher, a client of node 0."""
+    gateway.rack.run_command("quota", tenant="acme", keys=key_count)
+    watcher = gateway.connect()
+    assert watcher.call("WATCH", *range(key_count)) == "OK"
+    assert watcher.call("SET", "b", 1).code == "OOM"
+    return watcher
+
+
+def test_watches_of_a_killed_gateway_free_the_quota(gateway):
+    watcher, writer = fill_quota_with_watches(gateway, 50), gateway.connect(node=1)
+    gateway.rack.inject_fault("kill", 0)
+    watcher.close()
+    wait_until(lambda: writer.call("WATCH", *range(50, 100)) == "OK",
+               timeout_s=3 * PLACEHOLDER_TIME_TO_LIVE_S)
+
+
+def test_gateway_releases_its_watches_before_its_node_leaves(gateway):
+    other = gateway.connect(node=1)
+    watcher = fill_quota_with_watches(gateway, 5)
+    assert other.call("WATCH", 0) == "OK"
+    gateway.rack.run_command("leave", node=0)
+    watcher.close()
+    wait_until(lambda: other.call("SET", "b", 0) == "OK", timeout_s=PLACEHOLDER_TIME_TO_LIVE_S / 2)
+    assert try_commit(other)
+
+
+def test_open_watches_outlast_the_time_to_live_at_a_full_quota_and_in_a_failover(create_rack):
+    gateway = Gateway(create_rack(), devices=3)
+    watchers = [gateway.connect(node=index % 2) for index in range(10)]
+    assert watchers[0].call("SET", "b", 0) == "OK"
+    for index, watcher in enumerate(watchers):
+        assert watcher.call("WATCH", "a", *(f"{index}:{key}" for key in range(60))) == "OK"
+    gateway.rack.run_command("quota", tenant="acme", keys=602)
+    time.sleep(PLACEHOLDER_TIME_TO_LIVE_S / 2)
+    gateway.rack.run_command("fault", "kill", device=0)
+    time.sleep(PLACEHOLDER_TIME_TO_LIVE_S)
+    gateway.rack.run_command("quota", tenant="acme", keys=1000)
+    assert watchers[0].run_pipeline([("SET", "0:0", 1), ("DEL", "0:0")]) == ["OK", 1]
+    assert [try_commit(watcher) for watcher in watchers] == [False] + [True] * 9
+
+
+def test_watch_outlasts_slow_commands_of_its_tenant(create_rack):
+    gateway = Gateway(create_rack(), nodes=1, transport="tcp")
+    watcher, other = gateway.connect(), gateway.connect()
+    assert watcher.call("WATCH", "a") == "OK"
+    gateway.rack.inject_fault("delay", 0, by="5ms")
+    # Each key takes several round trips, so the WATCH exceeds the time to live.
+    assert other.run_pipeline([("WATCH", *range(450)), ("MULTI",), ("EXEC",)]) == ["OK", "OK", []]
+    assert try_commit(watcher)
+
+
+def test_expired_watch_aborts_although_its_key_is_watched_again(gateway):
+    watcher, other = gateway.connect(), gateway.connect(node=1)
+    assert watcher.call("WATCH", "a") == "OK"
+    gateway.rack.inject_fault("pause", 0)
+    time.sleep(PLACEHOLDER_TIME_TO_LIVE_S + 2)
+    assert other.call("WATCH", "a") == "OK"
+    gateway.rack.inject_fault("resume", 0)
+    wait_until(lambda: watcher.call("SET", "c", 1) == "OK")
+    assert not try_commit(watcher)
+    assert try_commit(other)
+
+
+def test_watch_that_a_change_of_tenant_has_ended_aborts(gateway):
+    watcher, writer = gateway.connect(), gateway.connect(node=1)
+    assert watcher.call("WATCH", "a") == "OK"
+    for tenant in ("other", "acme"):
+        assert watcher.call("AUTH", tenant, gateway.get_password(tenant)) == "OK"
+    assert writer.call("SET", "a", 1) == "OK"
+    assert not try_commit(watcher)
+    assert try_commit(watcher)
 
 
 def test_updates_that_a_short_lived_key_guards_are_all_counted(gateway):

@@ -232,7 +232,7 @@ class Daemon {
     disk_reserve.reset();
     serve_control_socket(listener.get(), stop_signal.get(), handlers_);
     spdlog::info("leaving the rack");
-    if (gateway_) gateway_->remove_socket_files();
+    if (gateway_) gateway_->stop_serving();
     mount::mask_fuse_mount(layout_.get_mount_directory());
     return {};
   }

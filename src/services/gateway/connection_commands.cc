@@ -39,7 +39,7 @@ bool authenticate_client(Call& call, std::string_view tenant_name, std::string_v
     client.connection_charge = std::move(charge);
     client.buffer_charge = Charge(tenant->buffer_bytes);
     client.tenant = std::move(tenant);
-    release_watches(client, call.store);
+    cancel_watches(client, call.store);
   }
   client.token = hash;
   call.store.expire_tokens();

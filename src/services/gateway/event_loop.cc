@@ -6,7 +6,6 @@
 #include <sys/socket.h>
 
 #include "core/base/parallel.h"
-#include "services/gateway/watches.h"
 
 namespace rackpool::gateway {
 namespace {
@@ -53,6 +52,7 @@ EventLoop::EventLoop(TenantThreads& threads, LoopHandle& handle, Acceptor* accep
       counters_(threads.get_directory().get_counters()),
       epoll_(std::move(epoll)),
       store_(threads.get_node(), threads.get_directory(), handle.tenant) {
+  store_.set_progress_handler([this] { renew_watches(steady_clock::now()); });
   if (acceptor_ != nullptr) set_listener_events(EPOLL_CTL_ADD, EPOLLIN);
 }
 
@@ -73,12 +73,14 @@ void EventLoop::run_until_stopped(const std::stop_token& stop_token) {
         empty_sweep_count_ * kSweepInterval >= kIdleDuration && threads_.try_retire_loop(handle_))
       return;
   }
+  std::ignore = catch_exceptions([this] { release_all_watches(); });
+  handle_.stop_promise.set_value();
 }
 
 void EventLoop::run_iteration() {
   int timeout_ms = static_cast<int>(kSweepInterval / 1ms);
   if (acceptor_ != nullptr && entries_.empty() && is_accepting_) timeout_ms = -1;
-  if (!active_entries_.empty()) timeout_ms = 0;
+  if (!active_entries_.empty() || watch_renewer_.has_pending_watches()) timeout_ms = 0;
   std::array<epoll_event, kMaxEventCount> events;
   const int event_count = ::epoll_wait(epoll_.get(), events.data(), kMaxEventCount, timeout_ms);
   const TimePoint start_time = steady_clock::now();
@@ -93,6 +95,7 @@ void EventLoop::run_iteration() {
   execute_requests(now);
   std::erase_if(active_entries_, [this](Entry* entry) { return !finish_turn(*entry); });
   if (handle_.tenant->buffer_bytes.is_exceeded()) enforce_buffer_share();
+  renew_watches(now);
   counters_.received_bytes += std::exchange(received_bytes_, 0);
   counters_.sent_bytes += std::exchange(sent_bytes_, 0);
 
@@ -243,6 +246,23 @@ void EventLoop::run_sweep() {
     const bool has_timed_out = !connection.run_sweep();
     if (has_timed_out && !was_closing) ++counters_.dropped_connection_count;
     if (has_timed_out || store_.is_revoked(connection.get_client())) activate_entry(entry);
+  }
+}
+
+void EventLoop::renew_watches(TimePoint now) {
+  if (watch_renewer_.is_pass_due(now)) {
+    std::vector<const Client*> clients;
+    for (const Entry& entry : entries_) clients.push_back(&entry.connection->get_client());
+    watch_renewer_.begin_pass(clients, now);
+  }
+  if (watch_renewer_.has_pending_watches()) watch_renewer_.renew_next_batch(store_);
+}
+
+void EventLoop::release_all_watches() {
+  const TimePoint deadline = steady_clock::now() + kStopTimeout;
+  for (const Entry& entry : entries_) {
+    if (steady_clock::now() >= deadline) return;
+    release_watches(entry.connection->get_client(), store_);
   }
 }
 

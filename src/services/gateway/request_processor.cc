@@ -114,6 +114,7 @@ void RequestProcessor::erase_singly(Call& call) {
   if (!session) return call.fail_with_error(session.error());
   std::int64_t erased_count = 0;
   for (const std::string_view key : call.arguments.subspan(1)) {
+    call.store.report_progress();
     Status status = (*session)->erase(call.store.make_key(key));
     erased_count += status ? 1 : 0;
     if (status || has_error(status, ErrorCode::not_found)) continue;

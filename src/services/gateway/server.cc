@@ -71,6 +71,11 @@ Server::Usage Server::get_usage() const {
           state_->threads.get_thread_count()};
 }
 
+void Server::stop_serving() {
+  remove_socket_files();
+  state_->threads.stop_loops();
+}
+
 void Server::remove_socket_files() const {
   for (const Listener& listener : state_->acceptor.listeners) {
     if (is_socket_path(listener.address)) ::unlink(listener.address.c_str());

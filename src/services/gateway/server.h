@@ -29,10 +29,13 @@ class Server {
   [[nodiscard]] std::vector<std::string> get_addresses() const;
   [[nodiscard]] const Counters& get_counters() const;
   [[nodiscard]] Usage get_usage() const;
-  // For a process that exits without destructors.
-  void remove_socket_files() const;
+  // For a process that exits without destructors. It removes the socket files, ends the tenants'
+  // connections and releases their watches. Call it at most once.
+  void stop_serving();
 
  private:
+  void remove_socket_files() const;
+
   struct State;
   explicit Server(std::unique_ptr<State> state);
 

@@ -1,6 +1,8 @@
 // One thread's access to one tenant's values, which ends when its tokens cannot be verified.
 #pragma once
 
+#include <functional>
+
 #include "core/base/runtime.h"
 #include "rackpool/node.h"
 #include "services/gateway/client.h"
@@ -34,6 +36,13 @@ class TenantStore {
   // Counts a command that the pool has failed, and prepares a new session after a fence.
   void record_failure(const Error& error);
 
+  // A command that makes a round trip for each key calls the second between keys, so that the
+  // thread's periodic work continues.
+  void set_progress_handler(std::function<void()> handler) {
+    progress_handler_ = std::move(handler);
+  }
+  void report_progress() const { progress_handler_(); }
+
  private:
   Node& node_;
   TenantDirectory& directory_;
@@ -43,6 +52,7 @@ class TenantStore {
   // Rises with each change of `tokens_`.
   std::uint64_t token_serial_ = 0;
   TimePoint refresh_time_{};
+  std::function<void()> progress_handler_ = [] {};
 };
 
 }  // namespace rackpool::gateway

@@ -16,6 +16,20 @@ TenantThreads::~TenantThreads() {
   lock.unlock();
 }
 
+void TenantThreads::stop_loops() {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kStopTimeout;
+  std::vector<std::future<void>> stop_futures;
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+    for (const auto& [tenant, loop] : loops_) {
+      stop_futures.push_back(loop->stop_promise.get_future());
+      loop->thread.request_stop();
+    }
+  }
+  for (const std::future<void>& stop_future : stop_futures) stop_future.wait_until(deadline);
+}
+
 std::size_t TenantThreads::get_thread_count() const {
   const std::scoped_lock lock(mutex_);
   return loops_.size();

@@ -2,6 +2,7 @@
 // space or for a contended key, thus delays no other tenant, and the kernel shares the cores.
 #pragma once
 
+#include <future>
 #include <thread>
 
 #include "rackpool/node.h"
@@ -10,6 +11,9 @@
 namespace rackpool::gateway {
 
 using Connections = std::vector<std::unique_ptr<Connection>>;
+
+// A stop waits this long for the loops to release their watches, since the pool may be unreachable.
+inline constexpr Duration kStopTimeout = std::chrono::seconds(1);
 
 // What other threads know of an event loop.
 struct LoopHandle {
@@ -20,6 +24,8 @@ struct LoopHandle {
   std::atomic<std::size_t> connection_count{0};
   // Guarded by the mutex of TenantThreads.
   Connections inbox;
+  // Set after a stop request, once the loop has released its watches.
+  std::promise<void> stop_promise;
   std::jthread thread;
 };
 
@@ -43,6 +49,8 @@ class TenantThreads {
   [[nodiscard]] Connections take_inbox(LoopHandle& loop);
   // Succeeds if the inbox is empty. The calling loop must then end.
   [[nodiscard]] bool try_retire_loop(LoopHandle& loop);
+  // Ends all loops, and waits up to kStopTimeout for them. Call it at most once.
+  void stop_loops();
 
  private:
   using Loops = std::multimap<const Tenant*, std::unique_ptr<LoopHandle>>;

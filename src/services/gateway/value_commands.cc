@@ -48,11 +48,13 @@ void add_value(Call& call, const std::optional<Value>& value) {
   value ? call.reply.add_bulk(value->bytes) : call.reply.add_null();
 }
 
-// A value whose time to live is zero is erased at once.
+// A value whose time to live is zero is erased at once. Like every put, it replaces a placeholder.
 void put_with_expiry(Call& call, std::string_view bytes, Duration time_to_live) {
   Transaction& transaction = *call.transaction;
   if (time_to_live == Duration::zero()) {
-    transaction.erase_value(call.arguments[1]);
+    if (!transaction.erase_value(call.arguments[1]) &&
+        transaction.find_version(call.arguments[1]) != kAbsent)
+      transaction.erase_placeholder(call.arguments[1]);
   } else {
     transaction.put_value(call.arguments[1], {bytes, transaction.compute_expiry(time_to_live)});
   }
