@@ -86,6 +86,23 @@ TEST_F(MoveTest, DrainedDeviceStaysEmptyUntilItRestarts) {
   EXPECT_THAT(run_moves_with_redundancy(rack), Each(4));
 }
 
+TEST_F(MoveTest, DrainedDeviceRemovesAReplicaThatNoMapHasNamed) {
+  rack.replace_memory(3);
+  rack.run_for(10s);
+  rack.restart_device(3);
+  rack.run_for(Controller::kRepairDelay / 2);
+  // Device 3 allocates a joiner, but its proposal never reaches the store.
+  rack.store.cut_devices.insert(DeviceId{3});
+  VirtualProcess& process = *rack.processes[3];
+  ASSERT_NE(rack.run_until([&] { return !process.running.empty(); }), kNever);
+  process.is_paused = true;
+  drain_device(3);
+  process.is_paused = false;
+  rack.heal_links();
+  rack.run_for(1s);
+  EXPECT_THAT(process.make_report().replicas, testing::IsEmpty());
+}
+
 TEST_F(MoveTest, RestartOfAllDevicesDoesNotWaitForADrainedOne) {
   drain_device(0);
   rack.replace_memory(0);

@@ -123,6 +123,8 @@ ShardMap Controller::plan_map(const RackView& view, const ShardMap& map) {
   if (knows_newer_map(view, map)) return map;
   if (ShardMap next = plan_device_change(view.own_device, map); next.version != map.version)
     return next;
+  // A drained device is never live, so it does not reach the call below.
+  if (view.is_drained(view.own_device)) update_pending_replicas(map, {});
   const std::optional<std::vector<bool>> is_live = select_live_devices(view, map);
   live_time_ = is_live ? live_time_.value_or(clock_.get_time()) : std::optional<TimePoint>();
   if (!is_live || !live_time_) return map;
