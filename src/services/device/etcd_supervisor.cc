@@ -240,13 +240,18 @@ std::uint32_t EtcdSupervisor::find_device_id(const EtcdMember& member) const {
 }
 
 // After a cut, this device's own silence counters alone would remove a healthy member.
-bool EtcdSupervisor::has_member_failed(const RackView& view, const EtcdMember& member) const {
+bool EtcdSupervisor::is_member_silent(const RackView& view, const EtcdMember& member,
+                                      Duration timeout) const {
   const std::uint32_t device = find_device_id(member);
   const auto reports_silence = [&](const DeviceReport& report) {
     return device < report.silence_ms.size() &&
-           std::chrono::milliseconds(report.silence_ms[device]) >= kMemberFailureTimeout;
+           std::chrono::milliseconds(report.silence_ms[device]) >= timeout;
   };
   return reports_silence(view.get_own_report()) && count_reports(view, reports_silence) >= 2;
+}
+
+bool EtcdSupervisor::has_member_failed(const RackView& view, const EtcdMember& member) const {
+  return is_member_silent(view, member, kMemberFailureTimeout);
 }
 
 bool EtcdSupervisor::is_member_drained(const RackView& view, const EtcdMember& member) const {
@@ -289,7 +294,12 @@ Status EtcdSupervisor::join_cluster(const RackView& view) {
     RACKPOOL_TRY(client_.remove_member(failed_voter->id));
     members.erase(members.begin() + (failed_voter - members.data()));
   }
-  if (!has_vacancy(members)) return {};
+  // A starting etcd process waits 10 s for a paused member. So a silent voter must first respond,
+  // or fail and be removed.
+  const auto may_fail = [&](const EtcdMember& voter) {
+    return is_member_silent(view, voter, kFailureTimeout / 2) && !has_member_failed(view, voter);
+  };
+  if (!has_vacancy(members) || find_voter(members, may_fail) != nullptr) return {};
   // `members` may be outdated by now. In `new_members`, the number of voters can only fall until
   // this learner is promoted or removed. The next call removes a learner that is not started.
   RACKPOOL_ASSIGN(new_members, client_.add_learner(own_peer_url_));

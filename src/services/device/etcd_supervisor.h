@@ -67,6 +67,8 @@ class EtcdSupervisor {
   // Returns the number of addresses if none belongs to `member`.
   [[nodiscard]] std::uint32_t find_device_id(const EtcdMember& member) const;
   // Returns whether the device of `member` is silent towards this device and another one.
+  [[nodiscard]] bool is_member_silent(const RackView& view, const EtcdMember& member,
+                                      Duration timeout) const;
   [[nodiscard]] bool has_member_failed(const RackView& view, const EtcdMember& member) const;
   [[nodiscard]] bool is_member_drained(const RackView& view, const EtcdMember& member) const;
   // Both return null if `members` has no such voter.
