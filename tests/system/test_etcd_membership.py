@@ -7,7 +7,7 @@ import pytest
 from device_fixtures import (assert_values, get_status, inject_device_fault, needs_library,
                              put_values, run_clients, start_devices, wait_for_repair)
 from etcd_fixtures import EtcdCluster, install_etcd_program  # noqa: F401
-from rack_driver import wait_until
+from rack_driver import EXIT_UNAVAILABLE, wait_until
 
 pytestmark = pytest.mark.cores(2)
 
@@ -124,6 +124,23 @@ def test_pool_is_redundant_only_once_the_third_member_votes(etcd_program, make_r
     with run_clients(rack):
         wait_until(lambda: get_status(rack)["pool"]["is_redundant"])
         inject_device_fault(rack, "kill", 0)
+
+
+def test_drain_times_out_with_two_serving_devices_and_finishes_with_three(etcd_program, make_rack):
+    rack = start_devices(make_rack, 4)
+    wait_for_repair(rack, 4)
+    cluster = EtcdCluster(rack)
+    with hold_drain(etcd_program, rack, cluster, "learner") as refused_paths:
+        inject_device_fault(rack, "kill", JOINING_DEVICE)
+        refused_paths.clear()
+        rack.expect_error(EXIT_UNAVAILABLE, "no progress for 30 s, and continue the change",
+                          "device", "drain", str(DRAINED_DEVICE))
+        assert cluster.list_roles()[DRAINED_DEVICE] == "voter"
+        assert not get_status(rack)["devices"][DRAINED_DEVICE]["is_drained"]
+
+        inject_device_fault(rack, "restart", JOINING_DEVICE)
+        wait_for_repair(rack, 3)
+        assert get_status(rack)["devices"][DRAINED_DEVICE]["is_drained"]
 
 
 def test_drained_devices_are_replaced_one_at_a_time_and_can_be_stopped(make_rack):
