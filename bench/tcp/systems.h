@@ -11,8 +11,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "harness.h"
-#include "rackpool/node.h"
-#include "rackpool/pool.h"
+#include "rack_clients.h"
 #include "support/temporary_directory.h"
 
 namespace rackpool::tcp_benchmark {
@@ -63,15 +62,12 @@ class PlainStream {
 };
 
 // A pool process or several devices, and one node for each client thread.
-class TcpRack {
+class TcpRack : public RackClients {
  public:
   TcpRack(const Settings& settings, std::size_t node_count);
-
-  // One get_batch or put_batch of `batch_size` random keys.
-  [[nodiscard]] Step make_batch_step(std::size_t node_index, Operation operation,
-                                     std::size_t batch_size);
-  // One page_cache::read of `read_bytes` at a random aligned offset.
-  [[nodiscard]] Step make_read_step(std::size_t node_index);
+  TcpRack(const TcpRack&) = delete;
+  TcpRack& operator=(const TcpRack&) = delete;
+  ~TcpRack();
 
  private:
   struct RackDirectory : TemporaryDirectory {
@@ -80,14 +76,9 @@ class TcpRack {
 
   [[nodiscard]] PoolLocation start_devices(const PoolOptions& options);
   [[nodiscard]] PoolLocation start_pool_process(const PoolOptions& options);
-  [[nodiscard]] Step make_lookup_step(std::size_t node_index, std::size_t batch_size);
-  [[nodiscard]] Step make_put_step(std::size_t node_index, std::size_t batch_size);
-  void load_data(std::size_t node_index);
 
-  const Settings settings_;
   RackDirectory directory_;
   std::optional<ServerProcess> process_;
-  std::vector<Node> nodes_;
 };
 
 }  // namespace rackpool::tcp_benchmark
