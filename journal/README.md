@@ -15,6 +15,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Over TCP, successful reads called `malloc`](decisions/tcp-read-sections.md)
 - [The TCP link: connections and round trips](decisions/tcp-round-trips.md)
 - [A rack on separate machines](decisions/tcp-separate-machines.md)
+- [Devices on separate machines](decisions/devices-on-separate-machines.md)
 - [Where a start's time goes over TCP](decisions/tcp-start-cost.md)
 - [A thousand nodes on one executor](decisions/thousand-nodes-on-one-executor.md)
 - [A thousand nodes over TCP](decisions/thousand-nodes-over-tcp.md)

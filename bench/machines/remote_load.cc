@@ -41,6 +41,7 @@ void run_phase(RackClients& clients, const Options& options, const std::string& 
                Seconds start_time) {
   std::vector<Seconds> longest_calls(options.node_count * options.threads_per_node);
   std::vector<Step> steps;
+  steps.reserve(longest_calls.size());
   for (Seconds& longest_call : longest_calls) {
     steps.emplace_back([step =
                             make_step(clients, options, phase, steps.size() % options.node_count),
