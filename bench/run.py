@@ -24,9 +24,9 @@ from report.summary import write_summary
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 # Seconds after which a benchmark is stopped, in the order of the run.
-TIMEOUTS = {"starts": 1900, "replay": 600, "page_cache": 60, "space": 60, "index": 600,
+TIMEOUTS = {"starts": 2400, "replay": 600, "page_cache": 60, "space": 60, "index": 600,
             "scale": 900, "tcp": 400, "native": 300, "commands": 240, "images": 600,
-            "gateway": 240, "zero_copy": 3600, "deployments": 1500}
+            "commit": 400, "devices": 400, "gateway": 240, "zero_copy": 3600, "deployments": 1500}
 # Entry points that share the modules of another topic.
 SCRIPTS = {"zero_copy": "starts/zero_copy.py", "deployments": "starts/deployments.py"}
 SOAK_TOPICS = ["replay"]

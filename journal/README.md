@@ -26,6 +26,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Converting a pool of one device to several](decisions/pool-conversion.md)
 - [Large payloads bypass the cache](decisions/streamed-payloads.md)
 - [Where the cores and the p99 of Tundra's load go](decisions/tundra-load.md)
+- [The figures of release 0.3.0](decisions/release-0.3.0-figures.md)
 - [One copy of image pages](decisions/single-copy-pages.md)
 
 ### Bugs

@@ -97,15 +97,17 @@ def summarise_runs(times_s: dict[str, list[float]]) -> dict[str, Any]:
     def make_target(name: str, target: str, samples_s: list[float], max_s: float) -> dict[str, Any]:
         return {"name": name, "target": target, "is_met": max(samples_s) <= max_s,
                 "measured": f"No failed call or lost value; longest call "
-                            f"{median(samples_s):.2f} s ({min(samples_s):.2f} to "
-                            f"{max(samples_s):.2f}, {len(samples_s)} runs)",
+                            f"{median(samples_s):.3f} s ({min(samples_s):.3f} to "
+                            f"{max(samples_s):.3f}, n = {len(samples_s)})",
                 "value": median(samples_s), "unit": "s"}
 
     failover_s = [seconds for name, runs in times_s.items() if name != "resize" for seconds in runs]
-    return {"targets": [
-        make_target("Failure of one of four devices", "No loss, and at most 2 s", failover_s, 2),
-        make_target("Growth of the pool, its index and the node count", "No failed call",
-                    times_s["resize"], float("inf"))],
+    return {
+        "targets": [
+            make_target("Failure of one of four devices", "No loss, and at most 2 s",
+                        failover_s, 2),
+            make_target("Growth of the pool, its index and the node count", "No failed call",
+                        times_s["resize"], float("inf"))],
         "tables": [{"title": "The longest call of every run",
                     "note": f"One gateway client sends pipelines of {PIPELINE_KEY_COUNT} GETs and "
                             "as many SETs, and checks every reply.",

@@ -28,7 +28,8 @@ UPDATES_PER_S = 2e6 * CORE_COUNT / 32
 BATCH_SIZE = 32
 SWITCH_LATENCY_NS = 750
 DISTRIBUTIONS = {"uniform": 0.0, "Zipf 0.99": 0.99}
-RATIO_TARGETS = {"Single lookups": 0.7, "Batched lookups": 1, "Batched publishes": 0.8}
+RATIO_TARGETS = {"Single lookups": 0.7, "Batched lookups": 1, "Batched publishes": 0.8,
+                 "Batched lookups, Zipf 0.99": 2}
 SYSTEM_TITLES = {
     "rackpool": "RackPool",
     "boost": "Boost `concurrent_flat_map`",
@@ -130,6 +131,8 @@ def format_runs(rates: dict[str, list[float]]) -> list[str]:
 
 def compare_with_peers(benchmark: Benchmark) -> None:
     phases = make_lookup_phases()
+    phases |= {f"{name}, without updates": {**phase, "updates_per_s": 0}
+               for name, phase in phases.items()}
     for distribution, zipf in DISTRIBUTIONS.items():
         phases[f"Publish and free, {distribution}"] = {"operation": "publish", "zipf": zipf}
         phases[f"Batched publishes, {distribution}"] = {
@@ -139,7 +142,8 @@ def compare_with_peers(benchmark: Benchmark) -> None:
     for name, rates in results.items():
         medians = {system: statistics.median(runs) for system, runs in rates.items()}
         rate, peer = medians["rackpool"], max(peers, key=medians.__getitem__)
-        ratio_target = RATIO_TARGETS.get(name.split(",")[0])
+        load = name.removesuffix(", without updates")
+        ratio_target = RATIO_TARGETS.get(load) or RATIO_TARGETS.get(load.split(",")[0])
         benchmark.add_target(
             name,
             f"{ratio_target}x the fastest peer" if ratio_target else "20M/s",
@@ -250,7 +254,7 @@ def measure_tundra_load(benchmark: Benchmark) -> None:
     benchmark.report["tables"].append({
         "title": "Tundra's index load without starts: every run",
         "note": "The load that runs beside the container starts: 4,000,000 keys at Zipf 0.99, "
-        "values of 32 to 400 bytes, and three single puts for each batch of 30 lookups. The cores "
+        "values of 32 to 400 bytes, and three `put_async` for each batch of 30 lookups. The cores "
         "include the check of every value, and the nodes' cleaning, sealing and leases.",
         "columns": ["Times Tundra's load", "Busy cores", "Lookups, M/s", "Updates, M/s"],
         "rows": [[factor, *run] for factor in runs for run in runs[factor]],

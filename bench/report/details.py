@@ -15,7 +15,8 @@ TITLES = {"replay": "Library reads, index load and faults", "page_cache": "Page 
           "space": "Space", "index": "Index", "starts": "Container starts",
           "images": "Image pulls", "tcp": "TCP transport", "native": "Native back end",
           "zero_copy": "Zero-copy starts (emulated)", "deployments": "Images new to the rack",
-          "gateway": "Redis gateway",
+          "gateway": "Redis gateway", "commit": "Puts and the executor",
+          "devices": "Device failures and growth",
           "commands": "Daemons and commands", "scale": "Fill, failures and costs at scale"}
 
 NOTES = {
@@ -37,7 +38,8 @@ INTRODUCTION = """\
 # All benchmark results
 
 `bench/run.py` writes this page from the JSON files beside it.
-[Performance](../../docs/performance.md) has the main figures and the method."""
+[Performance](../../docs/performance.md) has the main figures and the method. A figure that is
+marked with another commit than its topic's is from an earlier run on another machine."""
 
 
 def format_value(target: Json | None) -> str:

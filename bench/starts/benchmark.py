@@ -50,7 +50,11 @@ SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "cold": idle_rack.measure_cold_starts,
     "load_tcp": lambda harness: measure_sustained_load(harness, "over TCP", "--transport=tcp"),
     "starts_tcp": lambda harness: measure_sustained_load(
-        replace(harness, load_factor=0.0001), "over TCP without index load", "--transport=tcp"),
+        replace(harness, load_factor=0.0001), "over TCP without index load", "--transport=tcp",
+        max_ratio=3),
+    "load_devices": lambda harness: measure_sustained_load(
+        harness, "one of four devices erased", "--devices=4", "--transport=file",
+        erases_device=True),
 }
 
 

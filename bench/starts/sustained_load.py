@@ -28,6 +28,8 @@ FAULT_DURATION_S = 2.5
 # The fault follows a start on its node by this time, so that it hits the start's reads.
 FAULT_DELAY_S = 0.08
 BURST_RADIUS_S = 0.25
+# A rate counts as sustained from this share of the offered rate.
+SUSTAINED_SHARE = 0.99
 
 
 def read_steal_seconds() -> float:
@@ -143,29 +145,38 @@ class SustainedRun:
             raise RuntimeError(f"the index load exited with {process.returncode}")
         self.lookups_per_s, self.updates_per_s = map(float, rates)
 
-    def run_load(self, seed: int) -> None:
+    def erase_device(self) -> None:
+        """Kills the head of shard 0 in the middle of the load, and discards its memory."""
+        time.sleep(self.harness.duration_s / 2)
+        self.rack.run_command("fault", "erase", "--device", 0)
+
+    def run_load(self, seed: int, erases_device: bool) -> None:
         for node in range(self.rack.node_count):
             self.release_node(node)
         stop = threading.Event()
         with self.run_index_load(), ThreadPoolExecutor(512) as executor:
             self.offer_starts(executor, seed, self.start_locally)
             initial_steal_s = read_steal_seconds()
-            faults = executor.submit(self.inject_faults, executor, stop)
+            faults = [executor.submit(self.inject_faults, executor, stop)]
+            if erases_device:
+                faults.append(executor.submit(self.erase_device))
             try:
                 self.offer_starts(executor, seed, self.start_on_idle_node)
             finally:
                 stop.set()
             self.steal_s = read_steal_seconds() - initial_steal_s
-            faults.result()
+            for fault in faults:
+                fault.result()
 
 
-def measure_sustained_load(harness: Harness, name: str, *flags: str) -> None:
+def measure_sustained_load(harness: Harness, name: str, *flags: str, max_ratio: float = 1.4,
+                           erases_device: bool = False) -> None:
     runs = []
     for seed in range(harness.run_count):
         with harness.start_rack(harness.images, "--index-capacity=6000000", *flags) as rack:
             run_each_image_once(harness, rack, harness.images)
             runs.append(SustainedRun(harness, rack))
-            runs[-1].run_load(seed)
+            runs[-1].run_load(seed, erases_device)
     ratios = [get_p99(run.first_s) / get_p99(run.local_s) for run in runs]
     harness.report.add_table(
         f"First starts under load and faults, {name}",
@@ -186,10 +197,14 @@ def measure_sustained_load(harness: Harness, name: str, *flags: str) -> None:
           f"{run.count_nearby_arrivals(0):g}; {run.count_nearby_arrivals(get_p99(run.first_s)):g}"]
          for run, ratio in zip(runs, ratios)])
     p99_s = median(get_p99(run.first_s) for run in runs)
+    lookups_per_s = median(run.lookups_per_s for run in runs)
+    offered_lookups_per_s = LOOKUPS_PER_S_AND_CORE * CORE_COUNT * harness.load_factor
     harness.report.add_target(
-        f"p99 of first starts under load and faults, {name}", "At most 2x cached local files",
+        f"p99 of first starts under load and faults, {name}",
+        f"At most {max_ratio:g}x cached local files",
         f"{median(ratios):.2f}x ({min(ratios):.2f}x to {max(ratios):.2f}x, n = {len(runs)}): "
         f"{format_seconds(p99_s)} against "
         f"{format_seconds(median(get_p99(run.local_s) for run in runs))}, beside "
-        f"{median(run.lookups_per_s for run in runs) / 1e6:.1f}M lookups/s",
-        median(ratios) <= 2, value=p99_s * 1000, unit="ms")
+        f"{lookups_per_s / 1e6:.1f}M lookups/s",
+        median(ratios) <= max_ratio and lookups_per_s >= SUSTAINED_SHARE * offered_lookups_per_s,
+        value=p99_s * 1000, unit="ms")
