@@ -20,3 +20,8 @@ must hold on every node, and a denial must end it for the whole rack although pa
 
 **containerd** resolves the reference again in its own pull. A local registry in the node would change the image's name. The proxy
 instead stores the documents, requests the snapshots and creates the image records through containerd's API.
+
+**An outage that begins during a kubelet's pull** failed that pull: the node had resolved the image, and containerd's own request got
+the 503. The proxy now repeats the whole pull once after any failure of containerd's part. That equals the kubelet's next attempt, so
+it needs no access rule of its own, and it also covers an outage that has already ended. The cost is a second attempt before a permanent
+error of containerd is reported. Parsing containerd's error text for the status was rejected, because that text is no interface.

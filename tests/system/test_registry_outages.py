@@ -4,6 +4,7 @@ import sys
 import time
 from pathlib import Path
 
+import grpc
 import pytest
 
 from container_fixtures import build_shell_layer, requires_containers, run_shell
@@ -23,10 +24,16 @@ SETTINGS = '[registry]\nretry_delay = "1ms"\n'
 
 
 class FailingHandler(RequestHandler):
-    """Answers every request with the server's `status`, unless that is None."""
+    """Answers every request with the server's `status`, unless that is None.
+
+    containerd's next request with a method in `statuses_by_containerd_method` sets `status`.
+    """
 
     def do_GET(self):
-        return self.send_body(self.server.status) if self.server.status else self.handle_request()
+        server = self.server
+        if self.headers.get("User-Agent", "").startswith("containerd"):
+            server.status = server.statuses_by_containerd_method.pop(self.command, server.status)
+        return self.send_body(server.status) if server.status else self.handle_request()
 
     do_HEAD = do_GET
 
@@ -44,7 +51,7 @@ def start_registry(tmp_path):
             return f"{name}:{tag}", f"{name}@{image.digest}"
 
         registry.RequestHandlerClass, registry.status = FailingHandler, None
-        registry.push_image = push_image
+        registry.push_image, registry.statuses_by_containerd_method = push_image, {}
         yield registry
 
 
@@ -203,3 +210,26 @@ def test_kubelet_starts_a_pod_on_a_node_that_lacks_the_image(cluster, version):
     assert pull_as(containerd, "alice", tag) == image_id
     containerd.remove_image(image_id)
     assert "private" not in containerd.run_ctr("images", "list", "-q")
+
+
+@requires_containers
+@pytest.mark.parametrize("version", VERSIONS)
+def test_registry_fails_between_the_pulls_of_the_node_and_of_containerd(cluster, registry, version):
+    rack = cluster.start_rack(f'{SETTINGS}[registry.hosts."{registry.host}"]\n', nodes=1)
+    containerd = cluster.start_containerd(0, version=version)
+
+    def pull_with_failure(method, status):
+        layers = [build_shell_layer(), {"file": f"{method} {status}".encode()}]
+        reference = registry.push_image("app", "1", layers)[1]
+        registry.status, registry.statuses_by_containerd_method = None, {method: status}
+        return containerd.pull_image(reference, True, "team-alice")
+
+    for method in ("HEAD", "GET"):
+        image_id = pull_with_failure(method, 503)
+        assert containerd.run_container(containerd.run_pod("team-alice"), image_id,
+                                        ["cat", "/file"]) == f"{method} 503\n"
+        assert "not authorised" in expect_rpc_error(
+            None, containerd.run_container, containerd.run_pod("team-bob"), image_id, ["cat"])
+    assert "HTTP 429" in expect_rpc_error(None, pull_with_failure, "HEAD", 429)
+    expect_rpc_error(grpc.StatusCode.PERMISSION_DENIED, pull_with_failure, "HEAD", 403)
+    assert rack.get_metrics()[OUTAGE_PULLS] == 2

@@ -128,13 +128,20 @@ RpcResult<T> ImageProxy::refuse_on_error(Result<T> result) {
 grpc::Status ImageProxy::PullImage(Context* context, const cri::PullImageRequest* request,
                                    cri::PullImageResponse* response) {
   ++counters_.proxied_pull_count;
-  grpc::Status status = set_response(pull_and_forward(*context, *request), response);
+  bool has_forwarding_failed = false;
+  auto result = pull_and_forward(*context, *request, has_forwarding_failed);
+  // An outage of the registry may have begun after the node's own requests. containerd's error does
+  // not tell, so the second pull asks the registry, and applies the same rules as any other.
+  if (has_forwarding_failed && !context->IsCancelled())
+    result = pull_and_forward(*context, *request, has_forwarding_failed);
+  grpc::Status status = set_response(std::move(result), response);
   if (!status.ok()) collector_.request_collection();
   return status;
 }
 
 RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& context,
-                                                               cri::PullImageRequest request) {
+                                                               cri::PullImageRequest request,
+                                                               bool& has_forwarding_failed) {
   RACKPOOL_ASSIGN(reference, refuse_on_error(registry::Reference::parse(request.image().image())));
   RACKPOOL_ASSIGN(credentials, refuse_on_error(parse_credentials(request.auth(),
                                                                  reference.repository.registry)));
@@ -155,8 +162,10 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
     preparation = std::async([this, pull] { puller_.prepare_start(*pull); });
   cri::PullImageResponse response;
   if (pull->image->outage_documents.empty()) {
-    RACKPOOL_ASSIGN(forwarded_response, forward_pull(context, request));
-    response = std::move(forwarded_response);
+    auto forwarded_response = forward_pull(context, request);
+    has_forwarding_failed = !forwarded_response;
+    RACKPOOL_TRY(forwarded_response);
+    response = std::move(*forwarded_response);
   } else {
     RACKPOOL_TRY(
         import_image(context, containerd_, tagger_, *pull->image, request.image().image()));

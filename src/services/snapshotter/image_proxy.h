@@ -50,8 +50,10 @@ class ImageProxy final : public cri::ImageService::Service {
                             response);
   }
 
+  // Sets `has_forwarding_failed` if the error is that of containerd's pull.
   RpcResult<cri::PullImageResponse> pull_and_forward(const Context& context,
-                                                     cri::PullImageRequest request);
+                                                     cri::PullImageRequest request,
+                                                     bool& has_forwarding_failed);
   RpcResult<cri::PullImageResponse> forward_pull(const Context& context,
                                                  const cri::PullImageRequest& request);
   // Returns `pull`, or a new pull if containerd has selected another manifest of the index.
