@@ -25,3 +25,6 @@ instead stores the documents, requests the snapshots and creates the image recor
 the 503. The proxy now repeats the whole pull once after any failure of containerd's part. That equals the kubelet's next attempt, so
 it needs no access rule of its own, and it also covers an outage that has already ended. The cost is a second attempt before a permanent
 error of containerd is reported. Parsing containerd's error text for the status was rejected, because that text is no interface.
+
+**A node that rejoins during a pull** failed it too, because the grant was used only if it had been readable before the first attempt. It
+is now read again after the last one, unless any attempt got an answer other than an outage.

@@ -27,10 +27,13 @@ class FailingHandler(RequestHandler):
     """Answers every request with the server's `status`, unless that is None.
 
     containerd's next request with a method in `statuses_by_containerd_method` sets `status`.
+    Each request first removes and calls the first of `request_callbacks`.
     """
 
     def do_GET(self):
         server = self.server
+        if server.request_callbacks:
+            server.request_callbacks.pop(0)()
         if self.headers.get("User-Agent", "").startswith("containerd"):
             server.status = server.statuses_by_containerd_method.pop(self.command, server.status)
         return self.send_body(server.status) if server.status else self.handle_request()
@@ -52,6 +55,7 @@ def start_registry(tmp_path):
 
         registry.RequestHandlerClass, registry.status = FailingHandler, None
         registry.push_image, registry.statuses_by_containerd_method = push_image, {}
+        registry.request_callbacks = []
         yield registry
 
 
@@ -139,6 +143,33 @@ def test_denial_outlasts_a_partition_and_a_restart_of_its_node(start_rack, regis
     rack.inject_fault("restart", 1)
     rack.inject_fault("heal", 1)
     wait_until(lambda: try_pull(rack, digest) == 1)
+
+
+@pytest.mark.parametrize("is_cut_before_pull, first_status, exit_code",
+                         [(True, 503, 0), (False, 503, 0), (True, 429, 1)])
+def test_node_that_rejoins_during_a_pull_finds_the_grace(start_rack, registry, is_cut_before_pull,
+                                                         first_status, exit_code):
+    rack, digest = start_rack(), registry.push_image("app", "1", [{"file": b""}])[1]
+    rack.run_command("pull", digest)
+
+    def inject_fault(fault):
+        rack.inject_fault(fault, 1)
+        wait_until(lambda: rack.get_metrics(1)["rackpool_node_degraded"] == (fault == "cut"))
+
+    def heal_and_begin_outage():
+        inject_fault("heal")
+        registry.status = 503
+
+    registry.status = first_status
+    if is_cut_before_pull:
+        inject_fault("cut")
+        registry.request_callbacks = [lambda: None, heal_and_begin_outage]
+    else:
+        # The first attempt consists of HEAD and GET.
+        registry.request_callbacks = [lambda: inject_fault("cut"), lambda: None,
+                                      heal_and_begin_outage]
+    assert try_pull(rack, digest, node=1) == exit_code
+    assert not registry.request_callbacks
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True,

@@ -184,6 +184,21 @@ Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& 
     return options.outage_grace_period > std::max(age, Duration{}) && age > -kMaxClockSkew &&
            !has_pending_denial(pages.get_generation_name());
   };
+  // Reads the state again, because a denial may have come in the meantime.
+  const auto resolve_from_grant = [&](const Error& error) -> std::optional<Resolution> {
+    const auto current = pages.read_state(get_tag_or_digest(reference));
+    if (!is_usable(current)) return std::nullopt;
+    const Grant& grant = get_checked(current.grant);
+    registry::Reference granted = reference;
+    if (!granted.digest)
+      granted.digest = registry::ContentDigest::parse(grant.get_root_digest()).value_or(Digest());
+    auto stored =
+        context_.client.resolve_documents(granted, pages.read_documents(grant), request.tenant);
+    if (!stored) return std::nullopt;
+    spdlog::warn("tenant {:?} gets {} by its last authorisation: {:?}", request.tenant,
+                 granted.to_string(), error.describe());
+    return Resolution{std::move(*stored), /*is_from_grant=*/true};
+  };
 
   publish_denials();
   const WallTime request_time = options.clock->get_wall_time();
@@ -195,26 +210,17 @@ Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& 
   auto image = context_.client.resolve_image(reference, request.keychain, stop_token, &cache,
                                              request.tenant);
   if (!image && answers.has_fallback && answers.is_outage()) {
-    // A denial may have come in the meantime.
-    if (const auto current = pages.read_state(get_tag_or_digest(reference)); is_usable(current)) {
-      registry::Reference granted = reference;
-      if (!granted.digest)
-        granted.digest =
-            registry::ContentDigest::parse(get_checked(current.grant).get_root_digest())
-                .value_or(Digest());
-      if (auto stored = context_.client.resolve_documents(
-              granted, pages.read_documents(get_checked(current.grant)), request.tenant)) {
-        spdlog::warn("tenant {:?} gets {} by its last authorisation: {:?}", request.tenant,
-                     granted.to_string(), image.error().describe());
-        return Resolution{std::move(*stored), /*is_from_grant=*/true};
-      }
-    }
+    if (auto resolution = resolve_from_grant(image.error())) return std::move(*resolution);
   }
   // The attempts that the fallback would have replaced are due now.
   if (!image && answers.has_fallback && answers.has_retryable_failure) {
     answers.has_fallback = false;
     image = context_.client.resolve_image(reference, request.keychain, stop_token, &cache,
                                           request.tenant);
+  }
+  // The node may have rejoined the pool during the attempts.
+  if (has_error(image, ErrorCode::io_error) && answers.is_outage()) {
+    if (auto resolution = resolve_from_grant(image.error())) return std::move(*resolution);
   }
   if (!image) {
     // Some registries answer 404 for a repository that the tenant may no longer read. A name that
