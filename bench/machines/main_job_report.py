@@ -108,7 +108,7 @@ def summarize_index(records: list[Record]) -> Record:
     return summary
 
 
-def summarize_machines(deltas: list[Sample], network_process: str) -> Record:
+def summarize_machines(deltas: list[Sample], network_processes: list[str]) -> Record:
     """Shares are of all cores. A user-space network's process counts as sending."""
     total: defaultdict[str, float] = defaultdict(float)
     for delta in deltas:
@@ -117,7 +117,8 @@ def summarize_machines(deltas: list[Sample], network_process: str) -> Record:
     core_s = sum(total[f"cpu.{name}"] for name in CPU_FIELDS) or math.inf
     wall_s = total["time"] or math.inf
     sending_s = total["cpu.softirq"] + total["cpu.irq"] + sum(
-        value for name, value in total.items() if name.startswith(f"run.{network_process}/"))
+        value for name, value in total.items()
+        if name.startswith(tuple(f"run.{process}/" for process in network_processes)))
     busy_s = sum(total[f"cpu.{name}"] for name in ("user", "nice", "system", "irq", "softirq"))
     summary: Record = {
         "percent_of_cores": {name: 100 * seconds / core_s for name, seconds in (
@@ -139,7 +140,7 @@ def summarize_machines(deltas: list[Sample], network_process: str) -> Record:
     return summary
 
 
-def summarize_phase(phase: str, machines: list[Machine], network_process: str) -> Record:
+def summarize_phase(phase: str, machines: list[Machine], network_processes: list[str]) -> Record:
     records = {machine.name: record for machine in machines for record in machine.records
                if record["phase"] == phase}
     first = next(iter(records.values()))
@@ -165,7 +166,7 @@ def summarize_phase(phase: str, machines: list[Machine], network_process: str) -
         deltas_by_role[machine.name.partition("-")[0]].append(subtract_samples(
             machine.samples, first["start_time"], first["start_time"] + window_s))
     return summary | {"window_s": window_s, "roles": {
-        role: summarize_machines(deltas, network_process)
+        role: summarize_machines(deltas, network_processes)
         for role, deltas in deltas_by_role.items()}}
 
 
@@ -173,7 +174,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", type=Path, nargs="+", metavar="ROLE-INDEX",
                         help="one machine's samples.jsonl, and its records.jsonl if any")
-    parser.add_argument("--network-process", default="", metavar="NAME",
+    parser.add_argument("--network-process", action="append", default=[], metavar="NAME",
                         help="a process that carries the machines' traffic, such as a tunnel")
     options = parser.parse_args()
     machines = list(map(load_machine, options.directories))
