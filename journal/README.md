@@ -17,6 +17,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A rack on separate machines](decisions/tcp-separate-machines.md)
 - [Devices on separate machines](decisions/devices-on-separate-machines.md)
 - [Where a start's time goes over TCP](decisions/tcp-start-cost.md)
+- [Where the main job's time goes](decisions/where-the-time-goes.md)
 - [A thousand nodes on one executor](decisions/thousand-nodes-on-one-executor.md)
 - [A thousand nodes over TCP](decisions/thousand-nodes-over-tcp.md)
 - [Without protection keys, one stray store could damage the whole pool](decisions/writer-process.md)
