@@ -21,7 +21,7 @@ the worst changed within minutes. Equal loads therefore differ by up to a factor
 | Plain TCP, with a responder in Python | Measured |
 |---|---|
 | Into one node; out of one device | 504 MB/s; 626 MB/s |
-| All devices to all nodes | **9.8 GB/s**, for 1.2 cores of sending on each device |
+| All devices to all nodes | **9.8 GB/s**, for 1.5 cores of sending on each device |
 | One round trip beside the idle rack | 2.3 ms; p99 5.4 ms |
 | One byte from each of the 16 devices, for one node | 4.3 ms; mean 8 ms; p99 96 ms |
 | The same for all nodes at once | 11 ms; **mean 14 ms**; p99 105 ms |
@@ -33,7 +33,7 @@ two copies of 216 bytes. A rollout must first download and verify its image: 3.6
 these links could carry 91% of it.
 
 Shares are of all cores, for nodes / devices, up to the 90% mark or over the offered load. The sampler is 1% of "computing". "Sending" is the
-tunnel and interrupts. Disks were busy for under 0.3% of the time in every phase.
+tunnel and interrupts. Disks were busy for under 1% of the time in every phase.
 
 | Phase | Limit | Measured | 50%, 90%, last | Single requests: median, p99 | Computing, % | Sending, % | Stolen, % | Idle, % | Waiting for | Why the last were last |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -47,7 +47,7 @@ tunnel and interrupts. Disks were busy for under 0.3% of the time in every phase
 | **Both with faults**, for 100 s | The same | **0.13 starts/s, 75x; 0.28M/s, 65x** | 173, 186, 235 s; one of 32 exceeded its timeout of 240 s | Lookups: 94, 1,800 ms. Updates: 215, 2,020 ms | 3 / 8 | 6 / 14 | 3 / 13 | 88 / 65 | The same, and the repair's copies | Faults: the last was cut off, and the unfinished one paused. Most had no trace |
 
 A node runs one start at a time, so the last two phases dropped 847 of 876 and 1,071 of 1,103 arrivals. Their starts outlasted the index
-load. The long tail is 9 to 26% of a phase: the median is the problem.
+load. The long tail is 9 to 24% of a phase: the median is the problem.
 
 All 200 finished starts had the right digest, and 150M lookups the right bytes. Two phases at 0.5M and 2M lookups/s began too early,
 while a node with 35% steal time was still inserting. Every absent key that the second one recorded was that node's.
