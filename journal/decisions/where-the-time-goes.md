@@ -73,6 +73,8 @@ begin after 2 s; the replicas' allocation lies between, and was not timed. Nodes
 
 **The two nodes that were fenced early in their replay were the slowest.** They made 11,000 and 13,000 batches, against a median of 3,200. The
 unfinished one kept reading, but only 10 KB a batch and 131 MB in all. Probably the kernel reads single pages after a failed read-ahead; that was not confirmed.
+The source shows that a fence drops the replay: `handle_absent_pages` fails each read-ahead request at once, the queue drains, and nothing
+repeats it after the rejoin. That is [an open issue](../../docs/known-issues.md).
 
 ## What stands in the way
 
@@ -105,12 +107,18 @@ but they concentrate the packets, and the root's slow tail was one of the four.
 ## Slow starts discard the trace
 
 A start withholds 1/61 of the trace, and three starts in a row that leave this sample unread [discard the trace](start-traces.md). But a start
-first stores its result after 25 ms without a miss, or after 2.5 s, when a slow container has read little of its sample. At 0.3 starts/s, three
+first stored its result after 25 ms without a miss, or after 2.5 s, when a slow container has read little of its sample. At 0.3 starts/s, three
 began within 5 s. The next three replayed nothing, and the loaded rack never recorded a whole trace again, because a recording ends after 60 s.
 
-`test_unfinished_starts_keep_the_trace` reproduces it on one machine. It is [an open issue](../../docs/known-issues.md), which costs only time.
+`test_unfinished_starts_keep_the_trace` reproduced it on one machine. The fix was not measured on separate machines.
 
-| Option | Why it was not built yet |
+| Option | Verdict |
 |---|---|
-| Judge the sample only when the recording has ended | A long-running container with a changed workload would correct the trace a minute later |
-| Store only after the replay has ended | `wait_for_ranges` blocks and serialises its callers, so the prefetcher first needs a completion for each tree |
+| Store only after the replay has ended | A container can be slower than its replay, and the prefetcher has no completion for each tree |
+| Defer only the discard | Each early store would still remove its sample, 1/61 of the trace |
+| Evaluate the sample in the recording's last store | That store is skipped once another start has stored, so a busy rack's trace would never shrink |
+| Early stores only add misses. When the recording ends, its unused sample is removed from the current trace | **Chosen.** A wrong trace lasts up to ten minutes longer, or until the image is removed |
+
+A sample counts only if the current trace still has a quarter of it, so old recordings cannot discard a new trace. A first version counted any
+remainder: when two starts had withheld the same sample, the second saw only its used blocks, and reset the count. A container's misses are
+still recorded for only 60 s, so three starts that read under a quarter of their samples in that time still discard the trace.

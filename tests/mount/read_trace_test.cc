@@ -39,7 +39,8 @@ ReadTrace run_start(const ReadTrace& trace, const std::vector<Blocks>& container
       if (cached_blocks.insert(block).second) missed_ranges.push_back({0, block, 1});
     }
   }
-  return update_trace(trace, start).value_or(trace);
+  const ReadTrace updated = update_trace(trace, start).value_or(trace);
+  return remove_unused_sample(updated, trace, start).value_or(updated);
 }
 
 TEST(ReadTraceTest, KeepsTheCommonReadsAndForgetsTheOthers) {
@@ -68,6 +69,7 @@ TEST(ReadTraceTest, StartOnACachedLayerRemovesNothing) {
       update_trace(trace, {.was_layer_cold = {false}, .time_s = 1000}).value_or(ReadTrace{});
   EXPECT_EQ(updated.replayed_ranges, trace.replayed_ranges);
   EXPECT_EQ(updated.candidate_ranges, trace.candidate_ranges);
+  EXPECT_FALSE(remove_unused_sample(trace, trace, {.was_layer_cold = {false}, .time_s = 1000}));
 }
 
 TEST(ReadTraceTest, OnlyAStartThatUpdatesTheTraceWithholdsRanges) {
@@ -112,6 +114,34 @@ TEST(ReadTraceTest, TwoStartsThatReadNothingRemoveOnlyTheirSamples) {
     trace = run_start(trace, {make_blocks(0, block_count)});
     EXPECT_GE(count_blocks(trace.replayed_ranges), 5700);
   }
+}
+
+TEST(ReadTraceTest, UnfinishedStartsRemoveNothing) {
+  ReadTrace trace = run_start({}, {make_blocks(0, 6100)});
+  for (std::uint32_t time_s = 2000; time_s < 2100; time_s += 10)
+    trace = update_trace(trace, {.was_layer_cold = {true}, .time_s = time_s}).value();
+  EXPECT_EQ(count_blocks(trace.replayed_ranges), 6100);
+  EXPECT_EQ(trace.unused_sample_count, 0);
+}
+
+TEST(ReadTraceTest, UnusedSampleOfAReplacedTraceDoesNotChangeTheCurrentTrace) {
+  const ReadTrace replayed = run_start({}, {make_blocks(0, 6100)});
+  const ReadTrace current = run_start({}, {make_blocks(10'000, 6100)});
+  const StartObservation start{.was_layer_cold = {true}, .time_s = 2000};
+  EXPECT_TRUE(remove_unused_sample(replayed, replayed, start));
+  EXPECT_FALSE(remove_unused_sample(current, replayed, start));
+}
+
+TEST(ReadTraceTest, OverlappingStartsDiscardTheTraceAfterThreeDistinctUnusedSamples) {
+  const ReadTrace replayed = run_start({}, {make_blocks(0, 6100)});
+  ReadTrace current = replayed;
+  for (const std::uint32_t time_s : {2000, 2000, 2001, 2001, 2002}) {
+    ASSERT_GE(count_blocks(current.replayed_ranges), 5900);
+    const StartObservation start{
+        .missed_ranges = {{{0, 0, 500}}}, .was_layer_cold = {true}, .time_s = time_s};
+    current = remove_unused_sample(current, replayed, start).value_or(current);
+  }
+  EXPECT_THAT(current.replayed_ranges, IsEmpty());
 }
 
 TEST(ReadTraceTest, HoldsEveryContainerOfAPod) {

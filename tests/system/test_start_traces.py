@@ -33,6 +33,18 @@ def count_replayed_bytes(rack, image, **options):
     return rack.get_metrics(1)[name] - initial_bytes
 
 
+def count_prefetched_bytes(rack, image):
+    initial_bytes = rack.get_metrics(1)["rackpool_mount_replayed_bytes_total"]
+    rack.run_command("prefetch", image, node=1)
+    return rack.get_metrics(1)["rackpool_mount_replayed_bytes_total"] - initial_bytes
+
+
+def end_recording(rack, image, node):
+    rack.run_command("remove", image, node=node)
+    # The recording holds the image's tables until it has ended.
+    wait_until(lambda: list(rack.directory.glob(f"nodes/{node}/images/tables/erofs*")) == [])
+
+
 def record_trace(rack, image):
     assert run_shell(rack, image, "sha256sum /used")[:64] == compute_sha256(FILES["used"])
     wait_until(lambda: count_replayed_bytes(rack, image) >= FILE_BYTES)
@@ -176,8 +188,6 @@ def test_long_paths_give_a_bounded_list_of_lookups(rack, registry):
     assert path_list.stat().st_size <= 1 << 20
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="A start that has not yet reached its sample counts as not using it.")
 def test_unfinished_starts_keep_the_trace(make_rack, registry):
     # A sample then has at least four pieces of /used, and at most one of the shell.
     used_bytes = 128 << 20
@@ -185,23 +195,32 @@ def test_unfinished_starts_keep_the_trace(make_rack, registry):
         "used": bytes(used_bytes), "unused": bytes(2 * used_bytes),
         **{f"own{node}": generate_bytes(8192, node) for node in (2, 3, 4)}})
     rack = make_rack(5, cache_mode="fast")
-
-    def count_prefetched_bytes():
-        initial_bytes = rack.get_metrics(1)["rackpool_mount_replayed_bytes_total"]
-        rack.run_command("prefetch", image, node=1)
-        return rack.get_metrics(1)["rackpool_mount_replayed_bytes_total"] - initial_bytes
-
     run_shell(rack, image, "cat /used > /dev/null")
-    rack.run_command("remove", image, node=0)
-    wait_until(lambda: list(rack.directory.glob("nodes/0/images/tables/erofs*")) == [])
-    if count_prefetched_bytes() < used_bytes / 2:
+    end_recording(rack, image, node=0)
+    if count_prefetched_bytes(rack, image) < used_bytes / 2:
         pytest.fail("the first start recorded no trace")
     containers = []
     for node in (2, 3, 4):
         script = f"read line < /own{node}; read line; cat /used > /dev/null"
         containers.append(start_shell(rack, image, script, node=node))
         wait_until(lambda: rack.get_metrics(node)["rackpool_mount_stored_traces_total"] > 0)
-    prefetched_bytes = count_prefetched_bytes()
+    prefetched_bytes = count_prefetched_bytes(rack, image)
     for container in containers:
         container.communicate(b"\n")
     assert prefetched_bytes > used_bytes / 2
+
+
+def test_ended_recording_removes_its_unused_sample_from_a_newer_trace(make_rack, registry):
+    used_bytes = 128 << 20
+    image = push_shell_image(registry, {"used": bytes(used_bytes), "unused": bytes(2 * used_bytes)})
+    rack = make_rack(4, cache_mode="fast")
+    run_shell(rack, image, "cat /used > /dev/null")
+    end_recording(rack, image, node=0)
+    run_shell(rack, image, "", node=2)
+    wait_until(lambda: rack.get_metrics(2)["rackpool_mount_replayed_bytes_total"] > used_bytes / 2)
+    run_shell(rack, image, "cat /used > /dev/null", node=3)
+    end_recording(rack, image, node=3)
+    initial_bytes = count_prefetched_bytes(rack, image)
+    end_recording(rack, image, node=2)
+    # A sample is about 1/61 of the trace.
+    assert used_bytes / 2 < count_prefetched_bytes(rack, image) < initial_bytes - used_bytes / 256

@@ -245,15 +245,32 @@ std::optional<ReadTrace> update_trace(const ReadTrace& trace, const StartObserva
     return std::nullopt;
   }
   const BlockSet withheld_blocks = choose_withheld_blocks(trace, start);
-  ReadTrace updated{
-      .replayed_ranges = subtract_blocks(trace.replayed_ranges, withheld_blocks - missed_blocks),
-      .update_time_s = start.time_s};
+  ReadTrace updated{.replayed_ranges = trace.replayed_ranges, .update_time_s = start.time_s};
+  // Until a start has used its sample, the next one checks the trace too.
   if (!is_substantial((withheld_blocks & missed_blocks).size(), withheld_blocks.size())) {
-    updated.unused_sample_count = trace.unused_sample_count + 1;
+    updated.update_time_s = trace.update_time_s;
+    updated.unused_sample_count = trace.unused_sample_count;
   }
-  if (updated.unused_sample_count >= kMaxUnusedSampleCount) return ReadTrace{};
   add_misses(trace, start, updated);
   return updated;
+}
+
+std::optional<ReadTrace> remove_unused_sample(ReadTrace current, const ReadTrace& replayed,
+                                              const StartObservation& start) {
+  const BlockSet withheld_blocks = choose_withheld_blocks(replayed, start);
+  const BlockSet sample_blocks = withheld_blocks & to_set(current.replayed_ranges);
+  // Another start has replaced the trace, or has already removed most of the same sample.
+  if (sample_blocks.empty() || !is_substantial(sample_blocks.size(), withheld_blocks.size()))
+    return std::nullopt;
+  const BlockSet unused_blocks = sample_blocks - collect_missed_blocks(start);
+  if (unused_blocks.empty() && current.unused_sample_count == 0) return std::nullopt;
+  if (is_substantial(sample_blocks.size() - unused_blocks.size(), sample_blocks.size())) {
+    current.unused_sample_count = 0;
+  } else if (++current.unused_sample_count >= kMaxUnusedSampleCount) {
+    return ReadTrace{};
+  }
+  current.replayed_ranges = subtract_blocks(current.replayed_ranges, unused_blocks);
+  return current;
 }
 
 std::string encode_trace(const ReadTrace& trace, const FileTree& tree) {

@@ -2,8 +2,8 @@
 //
 // A start reveals only its misses: a range that was replayed causes no request, whether or not the
 // container reads it. So a range enters the replayed part when two starts in a row have missed it.
-// A start that will update the trace withholds a sample from its replay, and keeps only the part of
-// that sample which it then misses.
+// A start that will update the trace withholds a sample from its replay, and when its recording
+// ends, removes the part of that sample which it has not missed.
 #pragma once
 
 #include <optional>
@@ -62,9 +62,16 @@ struct StartObservation {
 [[nodiscard]] std::vector<BlockRange> find_speculative_ranges(const StartObservation& start,
                                                               const image::FileTree& tree);
 
-// Returns nullopt if `trace` is recent and covers most of the start.
+// Adds the misses of `start`, which may still be reading, so it removes no replayed range. Returns
+// nullopt if `trace` is recent and covers most of the start.
 [[nodiscard]] std::optional<ReadTrace> update_trace(const ReadTrace& trace,
                                                     const StartObservation& start);
+
+// Returns `current` without the blocks that `start` withheld from `replayed` and did not read, or
+// nullopt if that changes nothing. The recording of `start` must have ended.
+[[nodiscard]] std::optional<ReadTrace> remove_unused_sample(ReadTrace current,
+                                                            const ReadTrace& replayed,
+                                                            const StartObservation& start);
 
 // The encoding names each file by a hash of its path and one of its contents, so that it also
 // applies to other versions of the image.

@@ -97,10 +97,8 @@ void StartTracer::replay_whole_trace(const Tree& tree, const std::stop_token& st
 
 void StartTracer::announce_container(std::uint64_t tree_number) {
   const std::scoped_lock lock(mutex_);
-  const auto entry = recordings_.find(tree_number);
-  if (entry == recordings_.end() || std::exchange(entry->second.has_container, true)) return;
-  schedule_store(entry->second,
-                 std::min(entry->second.store_time, Clock::now() + kContainerRecordingDuration));
+  if (const auto entry = recordings_.find(tree_number); entry != recordings_.end())
+    entry->second.has_container = true;
 }
 
 void StartTracer::end_recording(std::uint64_t tree_number) {
@@ -125,6 +123,7 @@ void StartTracer::record_misses(const ContainerRoot& root, std::span<const Block
   if (index == containers.size()) {
     recording.start.missed_ranges.resize(index + 1);
     containers.push_back({root.container_hash, now + kContainerRecordingDuration});
+    recording.has_container = true;
     recording.quiet_duration = kFirstQuietDuration;
   }
   if (now > containers[index].end_time) return;
@@ -175,7 +174,10 @@ void StartTracer::store_traces(const std::stop_token& stop_token) {
     std::ignore = catch_exceptions([&] {
       std::vector<Recording> recordings = take_due_recordings();
       lock.unlock();
-      for (Recording& recording : recordings) store_trace(recording);
+      for (Recording& recording : recordings) {
+        if (recording.store_deadline) store_misses(recording);
+        if (recording.has_ended) store_sample_result(recording);
+      }
     });
   }
 }
@@ -186,13 +188,10 @@ std::vector<StartTracer::Recording> StartTracer::take_due_recordings() {
   for (auto& [number, recording] : recordings_) {
     if (now < recording.store_time) continue;
     recording.store_time = recording.end_time;
-    // A start without any miss is stored once, because it has read nothing of its sample.
-    if (!recording.trace) continue;
-    const bool has_sample = recording.has_container && !recording.was_stored &&
-                            !recording.trace->replayed_ranges.empty();
-    if (!has_sample && !recording.store_deadline) continue;
+    recording.has_ended = now >= recording.end_time;
+    if (!recording.trace || !recording.has_container) continue;
+    if (!recording.has_ended && !recording.store_deadline) continue;
     due_recordings.push_back(recording);
-    recording.was_stored = true;
     recording.store_deadline.reset();
     recording.quiet_duration = std::min(2 * recording.quiet_duration, kMaxQuietDuration);
   }
@@ -205,7 +204,7 @@ std::vector<StartTracer::Recording> StartTracer::take_due_recordings() {
   return due_recordings;
 }
 
-void StartTracer::store_trace(Recording& recording) {
+void StartTracer::store_misses(Recording& recording) {
   const image::Chain& chain = recording.tree->chain;
   const image::FileTree& files = chain.get_tree();
   StartObservation& start = recording.start;
@@ -228,6 +227,17 @@ void StartTracer::store_trace(Recording& recording) {
   if (!chain.store_trace(bytes)) return;
   *recording.stored_hash = std::hash<std::string>()(bytes);
   ++stored_trace_count_;
+}
+
+// Unlike the misses, the result applies to the current trace, whichever start has stored that.
+void StartTracer::store_sample_result(const Recording& recording) {
+  const image::Chain& chain = recording.tree->chain;
+  const image::StoredTrace stored = chain.load_trace();
+  ReadTrace current = decode_trace(stored.bytes, chain.get_tree());
+  if (stored.is_inherited) current.update_time_s = 0;
+  const std::optional<ReadTrace> updated =
+      remove_unused_sample(std::move(current), *recording.trace, recording.start);
+  if (updated && chain.store_trace(encode_trace(*updated, chain.get_tree()))) ++stored_trace_count_;
 }
 
 }  // namespace rackpool::mount

@@ -64,7 +64,7 @@ class StartTracer {
     // Set while there are misses that have not been stored.
     std::optional<TimePoint> store_deadline;
     bool has_container = false;
-    bool was_stored = false;
+    bool has_ended = false;
     // How long the container must miss nothing before a store. It doubles with each store.
     Duration quiet_duration{};
   };
@@ -76,7 +76,8 @@ class StartTracer {
   // Removes the recordings that have ended, and returns copies of those to store now. The caller
   // holds `mutex_`.
   [[nodiscard]] std::vector<Recording> take_due_recordings();
-  void store_trace(Recording& recording);
+  void store_misses(Recording& recording);
+  void store_sample_result(const Recording& recording);
 
   Prefetcher& prefetcher_;
   std::atomic<std::uint64_t> replayed_bytes_ = 0;
