@@ -86,6 +86,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A slow node's key reservation got a healthy node fenced](bugs/key-reservation-fenced-healthy-node.md)
 - [A pause of a node counted as an outage of the registry](bugs/paused-node-failed-reads.md)
 - [Lease renewals saturated a machine with 1,000 nodes](bugs/renewals-saturated-a-large-rack.md)
+- [Failures of new seeds in the check of 0.3.0](bugs/seeds-of-the-0.3.0-check.md)
 - [A wait for a dead node's key reservation fenced a healthy node](bugs/reservation-wait-fenced-an-outer-section.md)
 - [Nodes that each ran for less than `renew_deadline` fenced nobody](bugs/short-lived-nodes-fenced-nobody.md)
 - [A stall of all nodes counted against each lease](bugs/stall-counted-against-leases.md)

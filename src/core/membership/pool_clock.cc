@@ -102,8 +102,10 @@ void PoolClock::narrow_bounds(const Sample& sample, Duration time) {
     upper = std::min(upper, *sample.exact_offset);
   if (sample.words[0] != word_) {
     // The timekeeper read its clock after `word_` was stored, which was after this load began.
-    if (previous_word_time_ && time + 1ms - *previous_word_time_ >= lower)
-      upper = std::min(upper, time + 1ms - *previous_word_time_);
+    // That bound is below `lower` if the timekeeper's uptime has lagged, as in a paused virtual
+    // machine. Waiting for `lower` to drift down would take kDriftDivisor times that lag.
+    if (previous_word_time_)
+      upper = std::min(upper, std::max(lower, time + 1ms - *previous_word_time_));
     if (word_ != 0) has_seen_change_.store(true);
     previous_word_time_ = word_time_;
     word_ = sample.words[0];

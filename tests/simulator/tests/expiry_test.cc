@@ -1,4 +1,5 @@
 // Expiry in a rack whose nodes have unrelated uptimes, and whose wall clocks jump.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/node/access.h"
@@ -172,7 +173,9 @@ class ExpiryScenario {
   std::vector<Value> values_;
 };
 
-void expect_no_violation(const std::function<void(World&, ExpiryScenario&)>& script) {
+using Script = std::function<void(World&, ExpiryScenario&)>;
+
+std::vector<FailedCase> run_seeds(const Script& script) {
   constexpr std::uint64_t kSeedCount = 8;
   const auto run_seed = [&](std::uint64_t seed) {
     const Configuration configuration{.seed = seed,
@@ -192,7 +195,11 @@ void expect_no_violation(const std::function<void(World&, ExpiryScenario&)>& scr
     };
     return run_script(configuration, nullptr, run_scenario).violation;
   };
-  for (const FailedCase& failure : run_campaign({kSeedCount}, run_seed).failures)
+  return run_campaign({kSeedCount}, run_seed).failures;
+}
+
+void expect_no_violation(const Script& script) {
+  for (const FailedCase& failure : run_seeds(script))
     ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
 }
 
@@ -224,6 +231,49 @@ TEST(ExpiryTest, NodesWithWrongWallClocksJoinAndTakeOver) {
     }
     scenario.run_load(4s);
   });
+}
+
+// The uptime of a paused virtual machine stops. The pause is too short for a takeover.
+TEST(ExpiryTest, ANodeJoinsWhileTheTimekeepersUptimeIsStopped) {
+  expect_no_violation([](World& world, ExpiryScenario& scenario) {
+    scenario.put_value(0, 1h);
+    const std::uint32_t timekeeper_id = scenario.find_timekeeper();
+    const std::uint32_t joiner_id = (timekeeper_id + 1) % kNodeCount;
+    scenario.crash_node(joiner_id);
+    world.scheduler.sleep_for(2s);
+    scenario.get_process(timekeeper_id).runtime.set_clock_rate(0);
+    scenario.start_node(joiner_id);
+    world.scheduler.sleep_for(300ms);
+    scenario.get_process(timekeeper_id).runtime.set_clock_rate(100);
+    world.scheduler.sleep_for(1s);
+    scenario.require_condition(scenario.get_process(joiner_id).node != nullptr,
+                               "the join has not returned 1 s after the uptime resumed");
+    for (int count = 0; count < 100; ++count) {
+      scenario.put_value(joiner_id, 1ms + world.random.draw_duration(500ms));
+      world.scheduler.sleep_for(world.random.draw_duration(40ms));
+      scenario.check_values(joiner_id);
+    }
+  });
+}
+
+// A known issue, so the last assertion is expected to fail: the other nodes keep the lower bounds
+// that they measured before the uptime stopped.
+TEST(ExpiryTest, NoValueExpiresEarlyAfterTheTimekeepersUptimeStopped) {
+  const std::vector<FailedCase> failures = run_seeds([](World& world, ExpiryScenario& scenario) {
+    scenario.put_value(0, 1h);
+    const std::uint32_t timekeeper_id = scenario.find_timekeeper();
+    world.scheduler.sleep_for(1s);
+    scenario.get_process(timekeeper_id).runtime.set_clock_rate(0);
+    world.scheduler.sleep_for(300ms);
+    scenario.get_process(timekeeper_id).runtime.set_clock_rate(100);
+    world.scheduler.sleep_for(1s);
+    scenario.put_value(timekeeper_id, 500ms);
+    world.scheduler.sleep_for(400ms);
+    for (std::uint32_t id = 0; id < kNodeCount; ++id) scenario.check_values(id);
+  });
+  for (const FailedCase& failure : failures)
+    EXPECT_TRUE(failure.violation.message.ends_with("a value expired early"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(failures.empty()), "failures.empty()");
 }
 
 TEST(ExpiryTest, TheDowntimeOfAllNodesCountsOnce) {
