@@ -36,9 +36,7 @@ OTHER_SELECTIONS: Selections = {
     "starts": {
         "First start on a node": "First start on a node",
         "Second start on a node": "Second start on a node",
-        "Pull and first start through containerd": "containerd: pull and first start on a node",
-        "p99 under load and faults, native back end": f"{P99_PREFIX}, native back end",
-        "That p99 on four devices, of which one is erased":
+        "p99 under load and faults on four devices, of which one is erased":
             f"{P99_PREFIX}, one of four devices erased",
         "Processor time of a first start": "Processor time of a first start"},
     "deployments": {
@@ -100,6 +98,7 @@ METHOD = """\
   follow Zipf 0.99, but are uniform for the puts on four devices.
 - A cold start's image is new to the rack. Its registry has a round trip of 50 ms, 80 MB/s for each
   connection and 1.25 GB/s in all. Other starts have an unlimited registry on loopback.
+- On a virtual machine, the p99 rises with the steal time, which the detailed results give.
 - During a device's failure and a resize, one gateway client overwrites and checks 16,384 keys.
 - The index's peer runs 32 threads on coherent memory, and RackPool 32 nodes.
 - The gateway's peer is Redis. RackPool's cores include the pool's."""
@@ -121,16 +120,6 @@ def list_target_rows(results: dict[str, Json], selections: Selections) -> Iterat
                        f"`{target.get('commit', get_commit(results[topic]))}`"]
 
 
-def format_pull_comparison(starts_result: Json) -> str:
-    for table in starts_result.get("tables", []):
-        if table["title"] == "Starts through containerd":
-            pool_time, overlayfs_time = (row[1].partition(" (")[0] for row in table["rows"])
-            return (f"containerd's pull of that image on a new node takes **{pool_time}** with "
-                    f"RackPool, and **{overlayfs_time}** with its overlayfs snapshotter (commit "
-                    f"`{get_commit(starts_result)}`).")
-    return ""
-
-
 def write_summary(results_directory: Path, output_path: Path) -> None:
     results = {topic: load_result(results_directory, topic)
                for topic in MAIN_SELECTIONS | OTHER_SELECTIONS}
@@ -141,8 +130,7 @@ def write_summary(results_directory: Path, output_path: Path) -> None:
     machines = sorted({result["run"]["machine"] for result in results.values() if result})
     failures = [f"- `bench/run.py {topic}` failed: {failure}."
                 for topic, result in results.items() for failure in result.get("failures", [])]
-    blocks = [INTRODUCTION, "## Main targets", main_table, "## Other figures",
-              format_pull_comparison(results["starts"]), other_table,
+    blocks = [INTRODUCTION, "## Main targets", main_table, "## Other figures", other_table,
               "\n".join([METHOD, f"- Measured on {'; '.join(machines)}.", *failures])]
     output_path.parent.mkdir(parents=True, exist_ok=True)
     output_path.write_text("\n\n".join(filter(None, blocks)) + "\n")

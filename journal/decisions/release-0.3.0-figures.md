@@ -6,6 +6,42 @@ the previous release, `1745819`, and described neither.
 **Method.** Each table comes from one new virtual machine with 32 cores (AMD EPYC, family 25, Linux 6.18) that ran nothing else. The commits ran alternately,
 three times each. Every run is listed, in order. A dash means that the commit lacks the feature. Steal time is the processor time that the host withheld.
 
+## Starts under load and faults
+
+All commits ran under the harness of `0543825`, with their own index load, for 30 s and with the seeds 0, 1 and 2. `87abebf` is the first working version. This machine's host was busy.
+
+| Commit | Starts | Median | p99 | Local p99 | Ratio | M lookups/s of 20 | Steal time |
+|---|---|---|---|---|---|---|---|
+| `87abebf` | 193 of 333 | 1.99 s | 2.42 s | 316 ms | 7.65x | 15.6 | 1 s |
+| | 190 of 320 | 2.29 s | 2.90 s | 334 ms | 8.68x | 14.7 | 41 s |
+| | 199 of 333 | 3.12 s | 4.95 s | 451 ms | 10.97x | 13.1 | 148 s |
+| `1745819` | 333 | 533 ms | 781 ms | 358 ms | 2.18x | 10.6 | 5 s |
+| | 320 | 681 ms | 1.46 s | 432 ms | 3.38x | 7.1 | 41 s |
+| | 333 | 7.59 s | 20.12 s | 391 ms | 51.40x | 7.6 | 184 s |
+| `0543825` | 333 | 699 ms | 1.09 s | 332 ms | 3.28x | 18.4 | 26 s |
+| | 320 | 567 ms | 1.20 s | 321 ms | 3.73x | 19.3 | 15 s |
+| | 333 | 591 ms | 988 ms | 340 ms | 2.90x | 19.8 | 22 s |
+| `0543825`, TCP without index load | 333 | 5.47 s | 9.72 s | 312 ms | 31.14x | | 17 s |
+| | 320 | 3.51 s | 6.24 s | 307 ms | 20.31x | | 2 s |
+| | 333 | 6.47 s | 14.23 s | 327 ms | 43.49x | | 85 s |
+
+**These runs show no gain in the p99 over `1745819`,** whose quietest run is better than all three of this release. The release serves about twice its lookups meanwhile, with `put_async` instead of `put`.
+[Earlier runs](tundra-load.md) with under 3 s of steal time gave 2.5x, and none has come near 1.4x. At `87abebf`, only the counted starts read their working set from the pool. The others were served by the
+node's page cache, so its load was lighter.
+
+- Over TCP, all three runs of `1745819` were stopped after 170 s, without a result. A run of `0543825` took 111 to 124 s.
+- **The only run on four devices, of which one is erased, failed** (`load_devices`). Its index load exited with an error, whose text was not kept. The run had 177 s of steal time. Neither the
+  cause nor whether it preceded the erasure is known.
+- The native back end and containerd were not measured again, and are no longer in the summary.
+
+On an idle rack, only `0543825` ran, with under 4 s of steal time. Each start time is the median over 31 nodes.
+
+| | RackPool; local, ms | Ratios | Target |
+|---|---|---|---|
+| First start | 309, 309, 320; 224, 212, 226 | 1.38, 1.46, 1.41 | 1.3 |
+| Second start | 260, 254, 273; 224, 228, 228 | 1.16, 1.11, 1.19 | 1.1 |
+| Processor time of a first start | 1,160, 1,180, 1,120; 254, 257, 273 | 4.57, 4.57, 4.11 | 3.5 |
+
 ## The index
 
 No step had more than 1.2 s of steal time, except the second saturated run of `1745819` (2.9 s). `1745819` has no `commit_benchmark`, so it ran a copy without `put_async`.
