@@ -31,7 +31,7 @@ node's page cache, so its load was lighter.
 
 - Over TCP, all three runs of `1745819` were stopped after 170 s, without a result. A run of `0543825` took 111 to 124 s.
 - **The only run on four devices, of which one is erased, failed** (`load_devices`). Its index load exited with an error, whose text was not kept. The run had 177 s of steal time. Neither the
-  cause nor whether it preceded the erasure is known.
+  cause nor whether it preceded the erasure is known. Without starts, 4 threads of that load survived the erasure at 1M lookups/s, in one run on another machine.
 - The native back end and containerd were not measured again, and are no longer in the summary.
 
 On an idle rack, only `0543825` ran, with under 4 s of steal time. Each start time is the median over 31 nodes.
