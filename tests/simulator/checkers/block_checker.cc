@@ -161,7 +161,9 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
     // Only a section ends a stall before the serial number wraps around.
     if (!task.is_in_section) recorder_.report_violation("reuse", name, " outside a read section");
   } else if (name == "object_added" && fences_.is_attached(task.allocating_incarnation)) {
-    lines_[get_range(arguments[1], kLineBytes).begin].is_new_object = true;
+    Line& line = lines_[get_range(arguments[1], kLineBytes).begin];
+    line.is_new_object = true;
+    line.added_value = values_.get_pending_value(arguments[1]);
   } else if (name == "block_allocated") {
     const auto [offset, size, incarnation] = arguments;
     task.allocating_incarnation = Incarnation{incarnation};
@@ -337,6 +339,9 @@ void BlockChecker::change_slot(Incarnation issuer, std::uint64_t previous, std::
                                format_hex(decode_offset(current)), ", which it does not own");
   }
   check_unreferenced(range, "linked");
+  // A commit that takes effect after its call has returned has no pending value.
+  if (value == kNoValue && lines_[range.begin].is_new_object && !fences_.is_attached(issuer))
+    value = lines_[range.begin].added_value;
   for (Line& line : get_lines(range)) {
     line.is_linked = true;
     line.object_offset = (&line - &lines_[range.begin]) * kLineBytes;

@@ -43,6 +43,8 @@ class BlockChecker final : public PoolObserver {
     bool is_allocated = false;
     // Likewise: whether a publish, and no cleaner, has started an object in it.
     bool is_new_object = false;
+    // The value of that publish, if `is_new_object` is set.
+    ValueId added_value = kNoValue;
     // Likewise. A block's padding and a draft's gaps are never written, and keep stale bytes.
     bool is_written = false;
     bool is_damaged = false;
