@@ -620,6 +620,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Comparing generated images with containerd's overlayfs](decisions/overlayfs-oracle.md)
 - [Recovery, and the Spin models](decisions/recovery-and-models.md)
 - [The check before the release](decisions/release-check.md)
+- [Release 0.3.0: its targets, its cuts and its check](decisions/release-0.3.0.md)
 - [Upgrades, the package and earlier bugs, checked for 0.3.0](decisions/release-0.3.0-upgrade-check.md)
 - [The replay runner](decisions/replay.md)
 - [The deterministic simulator](decisions/simulator.md)
