@@ -28,7 +28,8 @@ MAIN_SELECTIONS: Selections = {
         "Download of a layer with 2% of its files changed":
             "Download of a layer with 2% of its files changed"},
     "devices": {
-        "One of four devices is erased or paused": "Failure of one of four devices",
+        "One of four devices is erased or paused, beside one client":
+            "Failure of one of four devices",
         "`rackpool resize` of the pool, the index and the node count":
             "Growth of the pool, its index and the node count"},
 }

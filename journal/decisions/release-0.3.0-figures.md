@@ -30,8 +30,17 @@ All commits ran under the harness of `0543825`, with their own index load, for 3
 node's page cache, so its load was lighter.
 
 - Over TCP, all three runs of `1745819` were stopped after 170 s, without a result. A run of `0543825` took 111 to 124 s.
-- **The only run on four devices, of which one is erased, failed** (`load_devices`). Its index load exited with an error, whose text was not kept. The run had 177 s of steal time. Neither the
-  cause nor whether it preceded the erasure is known. Without starts, 4 threads of that load survived the erasure at 1M lookups/s, in one run on another machine.
+- **All seven runs on four devices, of which one is erased, failed** (`load_devices`). The first had 177 s of steal time, which I wrongly suspected. In the six below, on another machine, the index load
+  ended because one of its nodes was fenced. No wrong value was reported, and every start ended with the right bytes. The repair begins 2 s after a failure, but no profile shows that it is the cause.
+  Without starts, 4 threads of that load survived the erasure at 1M lookups/s in one run.
+
+  | | `0543825` | `88f5b9b` |
+  |---|---|---|
+  | Seconds from the erasure to that error | 3, 5, 4 | 5, 5, 5 |
+  | p99 of first starts, s (local: 0.35 to 0.39) | 15.9, 17.7, 16.2 | 16.6, 17.0, 15.8 |
+  | Logged fences for a missed `renew_deadline`, with the few injected ones | 18, 13, 18 | 11, 88, 11 |
+  | Steal time, s | 6, 8, 24 | 8, 25, 6 |
+
 - The native back end and containerd were not measured again, and are no longer in the summary.
 
 On an idle rack, only `0543825` ran, with under 4 s of steal time. Each start time is the median over 31 nodes.
@@ -111,7 +120,7 @@ The rest is from the first machine. Of the index's peers only Boost ran, which h
 | Gateway over Redis for each core: `GET` at depth 1; 16; 128 | 0.95, 1.04, 1.14; 2.04, 1.85, 1.91; 3.78, 3.31, 3.45 | |
 | `SET` | 0.92, 0.94, 0.90; 1.12, 0.98, 0.94; 1.18, 1.10, 1.00 | |
 
-No call failed and no value was lost. A failover's time is mostly the 400 ms after which a device counts as failed.
+No call failed and no value was lost, on an otherwise idle rack. A failover's time is mostly the 400 ms after which a device counts as failed.
 
 ## Cold starts
 
