@@ -32,7 +32,7 @@ node's page cache, so its load was lighter.
 - Over TCP, all three runs of `1745819` were stopped after 170 s, without a result. A run of `0543825` took 111 to 124 s.
 - **All seven runs on four devices, of which one is erased, failed** (`load_devices`). The first had 177 s of steal time, which I wrongly suspected. In the six below, on another machine, the index load
   ended because one of its nodes was fenced. No wrong value was reported, and every start ended with the right bytes. The repair begins 2 s after a failure, but no profile shows that it is the cause.
-  Without starts, 4 threads of that load survived the erasure at 1M lookups/s in one run.
+  Without starts, 4 threads of that load survived the erasure at 1M lookups/s in one run. So did the whole load in one `--quick` run of 8 nodes at `1f1f5a0`, with a p99 of 7.9 s and 83 s of steal time.
 
   | | `0543825` | `88f5b9b` |
   |---|---|---|

@@ -13,7 +13,7 @@ cached local files, against a target of 1.4, and no better than the previous rel
 | Cold start of 2 GB; after `optimize`; of 6 GB | 8.6 s; -; - | 3.3 s; 1.9 s; 3.4 s | 4.5 s: met; 2.5 s: met; 3 s: missed |
 | Download of a rebuilt layer | 100% | 21% | 20%: missed |
 | p99 over TCP | No run finished | 31x | 3x: missed |
-| A device fails | The rack stops | No loss, and 0.45 s | 2 s: met |
+| A device fails | The rack stops | No loss, and 0.45 s. Under the whole load, healthy nodes are fenced (S15) | 2 s: met on an idle rack |
 | Growth | The rack stops | No failed call | Met |
 
 ## Cut
