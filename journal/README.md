@@ -56,6 +56,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A TCP node was fenced at its descriptor limit](bugs/tcp-descriptor-limit.md)
 - [Periodic signals kept a put waiting for a dead writer process](bugs/writer-wait-under-periodic-signals.md)
 - [The pool reported redundancy while an exclusion was under way](bugs/redundancy-during-an-exclusion.md)
+- [A device on `file` could miss its stop](bugs/device-missed-its-stop.md)
 - [A drain left uneven replica counts](bugs/drain-left-uneven-replica-counts.md)
 - [A pause during a drain left a replica, and delayed etcd's repair](bugs/pause-during-a-drain.md)
 - [A shard's members differed after the last bucket of a level](bugs/level-padding-differed-between-members.md)

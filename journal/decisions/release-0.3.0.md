@@ -32,8 +32,8 @@ cached local files, against a target of 1.4, and no better than the previous rel
 
 ## The check
 
-These are all runs after the last features, on one virtual machine of 32 cores. Simulators ran beside them at idle priority. Unless stated, the commit is `c6995973`. Two source
-changes followed: the [evaluation of a trace's sample](start-traces.md), and [two lines of the pool's clock](../bugs/seeds-of-the-0.3.0-check.md).
+These are all runs after the last features, on one virtual machine of 32 cores. Simulators ran beside them at idle priority. Unless stated, the commit is `c6995973`. Three source
+changes followed: the [evaluation of a trace's sample](start-traces.md), [two lines of the pool's clock](../bugs/seeds-of-the-0.3.0-check.md), and [one of a device's stop](../bugs/device-missed-its-stop.md).
 [Upgrades and the package](release-0.3.0-upgrade-check.md) and [power loss on separate machines](devices-on-separate-machines.md) have their own entries.
 
 | `rackpool torture`, every fault | Seed | Fences | Slowest fence and rollback, ms | Result |
@@ -58,7 +58,7 @@ The two failures are S9. No check of an answer failed in them, but their final a
 | That checker during 11 additions and drains of devices over TCP | Passed, with its limit of 500 ms. On a loaded machine, three earlier runs had exceeded it, by up to 265 ms |
 | Three tenants' containers through containerd and `run`, under faults, in 16 configurations | No wrong byte or foreign image. Thirteen passed |
 | 200,000 seeds from 20000000, in each simulator | Six failures of one product bug, now fixed; none in the native one |
-| 200,000 seeds from 21000000, in each simulator, after the last source change | No failure |
+| 200,000 seeds from 21000000, in each simulator, after the change of the clock | No failure |
 | 80,000 seeds with several devices | Two failures of S13, and one false report |
 | The reproductions of earlier bugs, and the `kubelet` stage, at `1f1f5a04` | 126 of 126 that apply; 23 of 23 |
 

@@ -70,13 +70,13 @@ class AlternatingShareRuntime : public SharedCoreRuntime {
   int measurement_count_ = 0;
 };
 
-// A process on busy cores, which measures a share of 0.45 twice, and of 0.1 afterwards.
+// A process on busy cores, which measures a share of 0.45 twice and of 0.1 three times, in turn.
 class TransientShareRuntime : public SharedCoreRuntime {
  public:
   TransientShareRuntime() : SharedCoreRuntime(1, 0, {}) {}
 
   double measure_processor_share(Duration /*duration*/) override {
-    return ++measurement_count_ <= 2 ? 0.45 : 0.1;
+    return measurement_count_++ % 5 < 2 ? 0.45 : 0.1;
   }
 
  private:

@@ -69,7 +69,8 @@ class PollingServer final : public PipeServer {
     thread_ = std::jthread([this](const std::stop_token& stop_token) {
       current_server = this;
       while (!stop_token.stop_requested()) {
-        if (run_round()) continue;
+        // The round may have consumed the edge-triggered event of `stop_serving`.
+        if (run_round() || stop_token.stop_requested()) continue;
         now_ < spin_end_time_ ? __builtin_ia32_pause() : sleep_until_event();
       }
     });
