@@ -1,3 +1,4 @@
+#include <array>
 #include <vector>
 
 #include "core/base/errors.h"
@@ -23,7 +24,17 @@ static_assert(RACKPOOL_INVALID_ARGUMENT == static_cast<int>(ErrorCode::invalid_a
               RACKPOOL_UNAVAILABLE == static_cast<int>(ErrorCode::unavailable) &&
               RACKPOOL_IO_ERROR == static_cast<int>(ErrorCode::io_error));
 
-thread_local Error latest_error{ErrorCode::invalid_argument, "no call has failed on this thread"};
+// It has no destructor, because `atexit` handlers and the destructors of thread keys run after
+// those of thread-local objects. It has room for a message with a path of PATH_MAX bytes.
+constinit thread_local std::array<char, 5 << 10> latest_error_message{};
+
+rackpool_code record_error(const Error& error) noexcept {
+  const std::string_view message = error.message.empty() ? to_string(error.code) : error.message;
+  const std::size_t size =
+      message.copy(latest_error_message.data(), latest_error_message.size() - 1);
+  latest_error_message[size] = '\0';
+  return static_cast<rackpool_code>(error.code);
+}
 
 // No exception may reach a C caller.
 template <typename Operation>
@@ -36,9 +47,7 @@ rackpool_code run_operation(const Operation& operation) noexcept {
   } catch (const std::exception& exception) {
     status = make_error(ErrorCode::io_error, exception.what());
   }
-  if (status) return RACKPOOL_OK;
-  latest_error = std::move(status.error());
-  return static_cast<rackpool_code>(latest_error.code);
+  return status ? RACKPOOL_OK : record_error(status.error());
 }
 
 tl::unexpected<Error> make_null_error() {
@@ -218,8 +227,8 @@ Status call_loader(const rackpool_page_source& source, std::uint64_t offset, Mut
 using namespace rackpool;
 
 const char* rackpool_get_error_message() {
-  if (latest_error.message.empty()) latest_error.message = latest_error.describe();
-  return latest_error.message.c_str();
+  return latest_error_message[0] == '\0' ? "no call has failed on this thread"
+                                         : latest_error_message.data();
 }
 
 rackpool_code rackpool_join(const char* rack_directory, rackpool_node** node) {
@@ -254,8 +263,7 @@ void rackpool_close_session(rackpool_session* session) { delete session; }
 rackpool_code rackpool_get(rackpool_session* session, rackpool_lookup* lookup) {
   const rackpool_code code = rackpool_get_batch(session, lookup, 1);
   if (code != RACKPOOL_OK || lookup->code == RACKPOOL_OK) return code;
-  latest_error = std::move(session->lookups[0].result.error());
-  return lookup->code;
+  return record_error(session->lookups[0].result.error());
 }
 
 rackpool_code rackpool_get_batch(rackpool_session* session, rackpool_lookup* lookups,

@@ -7,8 +7,9 @@
 namespace rackpool {
 namespace {
 
-// A step ends with the bucket in which it reaches one of these limits. It then lasts about 100 us
-// on a mapped pool, and transfers no more over a network than a batch of lookups.
+// A step ends with the bucket in which it reaches one of these limits, and never exceeds
+// kMaxStepObjectCount, the bound of `resume_scan`. It then lasts about 100 us on a mapped pool, and
+// transfers no more over a network than a batch of lookups.
 constexpr std::uint64_t kMaxStepBucketCount = 4096;
 constexpr std::size_t kMaxStepObjectCount = 1024;
 constexpr std::size_t kMaxStepBytes = std::size_t{256} << 10;
@@ -25,11 +26,10 @@ ValueScanner::ValueScanner(Port& port, const Layout& layout, const ScanOptions& 
     : port_(port), layout_(layout), options_(options) {
   skip_to_bucket(0);
   // No step allocates inside its read section. Reserved memory costs nothing until it is used.
-  constexpr std::size_t kMaxCount = kMaxStepObjectCount + kWordsPerLine;
   words_.reserve(kMaxStepBucketCount * kWordsPerLine);
-  candidates_.reserve(kMaxCount);
-  loads_.reserve(kMaxCount);
-  entries_.reserve(kMaxCount);
+  candidates_.reserve(kMaxStepObjectCount);
+  loads_.reserve(kMaxStepObjectCount);
+  entries_.reserve(kMaxStepObjectCount);
   objects_.reserve(kMaxStepBytes + kWordsPerLine * get_max_buffer_bytes(options));
 }
 
@@ -96,7 +96,7 @@ void ValueScanner::find_candidates() {
   std::size_t total_bytes = 0;
   std::size_t index = 0;
   std::size_t marker_count = 0;
-  while (index < words_.size() && candidates_.size() < kMaxStepObjectCount &&
+  while (index < words_.size() && candidates_.size() + kWordsPerLine <= kMaxStepObjectCount &&
          total_bytes < kMaxStepBytes) {
     bool is_damaged = is_bucket_damaged(layout_, first_slot + index * kWordBytes,
                                         BucketWords(&words_[index], kWordsPerLine));

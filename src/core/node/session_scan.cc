@@ -27,7 +27,6 @@ class SessionScanner {
   // The result is valid until the next call.
   [[nodiscard]] Result<std::span<const ScanEntry>> read_step() {
     std::span<const ScanEntry> entries;
-    const ExpiryTime start_time = member_.clock.get_lower_bound();
     {
       const SectionGuard section(state_.get_sections());
       entries = scanner_.read_entries();
@@ -41,7 +40,7 @@ class SessionScanner {
     std::vector<Key> expired_keys;
     for (const ScanEntry& entry : entries) {
       const ExpiryTime expiry = remove_placeholder_bit(entry.info.expiry);
-      if (expiry <= start_time && member_.clock.has_expired(expiry)) {
+      if (member_.clock.has_expired(expiry)) {
         expired_keys.push_back(entry.key);
       } else if (!is_placeholder(entry.info.expiry)) {
         entries_.push_back(entry);
@@ -54,12 +53,13 @@ class SessionScanner {
  private:
   // A conditional write that began before a value's expiry may replace it after that. Its key has
   // then existed throughout, so only a lookup after the erase shows whether it is absent.
+  // Damage is only counted, because `corrupt` means that a scan has finished.
   [[nodiscard]] Status resolve_expired_keys(std::span<const Key> keys) {
-    RACKPOOL_TRY(state_.get_writer().erase_expired_values(keys));
+    RACKPOOL_TRY(state_.erase_expired_keys(keys));
     std::vector<Lookup> lookups;
     lookups.reserve(keys.size());
     for (const Key& key : keys) lookups.push_back({key});
-    RACKPOOL_TRY(session_.get_batch(lookups));
+    RACKPOOL_TRY(state_.look_up(ObjectKind::value, lookups));
     for (const Lookup& lookup : lookups) {
       const Status status = lookup.result.and_then(
           [&](const ValueInfo& info) { return add_replaced_entry(lookup.key, info); });

@@ -35,11 +35,14 @@ void clear_outputs(std::span<const Lookup> lookups) {
   }
 }
 
+void hide_value(Lookup& lookup) {
+  clear_outputs({&lookup, 1});
+  lookup.result = make_error(ErrorCode::not_found);
+}
+
 void hide_placeholders(std::span<Lookup> lookups) {
   for (Lookup& lookup : lookups) {
-    if (!lookup.result || !is_placeholder(lookup.result->expiry)) continue;
-    clear_outputs({&lookup, 1});
-    lookup.result = make_error(ErrorCode::not_found);
+    if (lookup.result && is_placeholder(lookup.result->expiry)) hide_value(lookup);
   }
 }
 
@@ -90,9 +93,6 @@ void SessionState::begin_read() {
   auto error = is_attached
                    ? RetryLimit::make_timeout_error(RetryLimit::get_timeout(member_->layout))
                    : member_->make_fenced_error();
-  // A read-only pool cannot erase the expired values that a lookup finds.
-  if (is_attached && port.get_shard_loss() != nullptr)
-    error = tl::unexpected(*port.get_shard_loss());
   for (Lookup& lookup : lookups) {
     if (!RACKPOOL_MUTANT(keep_fenced_output)) std::ranges::fill(lookup.output, std::byte{0});
     lookup.result = error;
@@ -137,8 +137,9 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
 
 Status SessionState::erase_expired_values(std::span<Lookup> lookups,
                                           const std::function<Status()>& repeat) {
-  // Each repetition needs a write of a value that has already expired, or damage.
-  constexpr int kMaxRepetitionCount = 64;
+  // The first repetition begins after `time`. A version that only a later one finds had therefore
+  // expired before its publication, as a tombstone has.
+  constexpr int kMaxRepetitionCount = 2;
   const auto get_expiry = [](const Lookup& lookup) {
     return lookup.result ? remove_placeholder_bit(lookup.result->expiry) : ExpiryTime::never;
   };
@@ -148,19 +149,34 @@ Status SessionState::erase_expired_values(std::span<Lookup> lookups,
     if (get_expiry(lookup) <= upper_bound) time = std::max(time, get_expiry(lookup));
   }
   time = member_->clock.confirm_time(time);
-  for (int repetition_count = 0;; ++repetition_count) {
+  const auto has_expired = [&](const Lookup& lookup) {
+    return get_expiry(lookup) != ExpiryTime::never && get_expiry(lookup) <= time;
+  };
+  for (int count = 0; count < kMaxRepetitionCount && !is_read_only(); ++count) {
     std::vector<Key> keys;
+    bool has_only_tombstones = true;
     for (const Lookup& lookup : lookups) {
-      if (get_expiry(lookup) != ExpiryTime::never && get_expiry(lookup) <= time)
-        keys.push_back(lookup.key);
+      if (!has_expired(lookup)) continue;
+      keys.push_back(lookup.key);
+      has_only_tombstones &= get_expiry(lookup) == PoolClock::kPastTime;
     }
     if (keys.empty()) return {};
+    const bool is_erased = erase_expired_keys(keys).has_value();
+    if (has_only_tombstones) break;
+    if (!is_erased) return end_lookups(lookups, /*is_complete=*/false);
     clear_outputs(lookups);
-    if (repetition_count == kMaxRepetitionCount || !get_writer().erase_expired_values(keys))
-      return end_lookups(lookups, /*is_complete=*/false);
     RACKPOOL_TRY(repeat());
     std::ignore = reader_.take_found_expiry();
   }
+  for (Lookup& lookup : lookups) {
+    if (has_expired(lookup)) hide_value(lookup);
+  }
+  return {};
+}
+
+Status SessionState::erase_expired_keys(std::span<const Key> keys) {
+  const Status status = writer_.erase_expired_values(keys);
+  return status || !is_read_only() ? status : member_->check_attached();
 }
 
 [[gnu::cold]] bool SessionState::finish_deferred_lookups(ObjectKind kind, std::span<Lookup> lookups,

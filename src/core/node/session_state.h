@@ -40,6 +40,9 @@ class SessionState : public ProcessLocalState<SessionState> {
   // readable while an outer section is open.
   [[nodiscard]] Status look_up(ObjectKind kind, std::span<Lookup> lookups,
                                std::span<FoundObject> found = {});
+  // Erases each key whose value has expired, for a read. It does not finish the asynchronous puts,
+  // which may wait for space. In a read-only pool it succeeds without effect.
+  [[nodiscard]] Status erase_expired_keys(std::span<const Key> keys);
   // Opens a section for the application, in which no lookup will allocate.
   void begin_read();
   // Reads a range of an object that the open section has found.
@@ -53,8 +56,9 @@ class SessionState : public ProcessLocalState<SessionState> {
   // As `get_batch` and `look_up`, but they also return placeholders and expired values.
   Status read_batch(std::span<Lookup> lookups);
   Status read_objects(ObjectKind kind, std::span<Lookup> lookups, std::span<FoundObject> found);
-  // Erases the expired values that `lookups` have found, and calls `repeat` until they find none.
-  // A key thus reads as absent only once no node can read that version again.
+  // Erases the expired values that `lookups` have found, and calls `repeat`, because a conditional
+  // write that began before the expiry may have replaced them. It only hides a version that no such
+  // write can replace: one that had expired at its publication, or any in a read-only pool.
   Status erase_expired_values(std::span<Lookup> lookups, const std::function<Status()>& repeat);
   // These three return false if a RetryLimit has ended them. They renew `pause`, if set.
   // Performs each of `lookups` once, and traces them.
@@ -64,6 +68,7 @@ class SessionState : public ProcessLocalState<SessionState> {
   // Repeats those of `lookups` that the reader has deferred, each in sections of its own.
   bool finish_deferred_lookups(ObjectKind kind, std::span<Lookup> lookups,
                                std::span<FoundObject> found, TransactionPause* pause = nullptr);
+  [[nodiscard]] bool is_read_only() const { return member_->port.get_shard_loss() != nullptr; }
   void begin_lookups(std::size_t lookup_count);
   // Fails `lookups` if the port was detached during them, or unless `is_complete`.
   Status end_lookups(std::span<Lookup> lookups, bool is_complete);

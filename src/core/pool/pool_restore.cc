@@ -2,7 +2,8 @@
 //
 // Only the objects verify themselves. So each slot is checked against its object, the segments'
 // state is derived from the slots that remain, and all other control words are reset. No step
-// overwrites a linked value, so a restore that was interrupted is simply repeated.
+// overwrites a linked value, and a word that survives the restore is never zeroed in between, so a
+// restore that was interrupted is simply repeated.
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
@@ -60,19 +61,30 @@ Status clear_segment_words(const PoolFile& file, const Layout& layout) {
   return file.write_words(layout.segment_words, words);
 }
 
+// In ascending order: the control words that have no other copy, or that a later step overwrites.
+std::vector<PoolRange> list_kept_ranges(const Layout& layout) {
+  return {{layout.get_signal_offset(Signal::expiry), kWordBytes},
+          {layout.segment_words, layout.segment_usage - layout.segment_words},
+          {layout.tenants, layout.tenant_bucket_count * kTenantBucketBytes},
+          {layout.pool_time, kLineBytes},
+          {layout.root_extension, to_integer(SizeWord::request) * kWordBytes},
+          {layout.index.offset, 0}};
+}
+
 // The links, mailboxes, locks, transactions and pins belong to processes that are gone.
 Status clear_control_words(const PoolFile& file, const Layout& layout) {
   const PoolFileLayout positions(layout.geometry);
   RACKPOOL_TRY(zero_range(file, positions.shared_requests, positions.address_space));
-  const PoolOffset damage_log = get_damage_log_offset(layout);
-  for (const auto& [begin, end] : {std::pair(damage_log, damage_log + kWordBytes),
-                                   std::pair(layout.lock_grants, layout.segment_words),
-                                   std::pair(layout.segment_usage, layout.index.offset)}) {
-    RACKPOOL_TRY(zero_range(file, positions.get_position(begin), positions.get_position(end)));
+  const std::uint64_t damage_log = positions.get_position(get_damage_log_offset(layout));
+  RACKPOOL_TRY(zero_range(file, damage_log, damage_log + kWordBytes));
+  PoolOffset begin = layout.lock_grants;
+  for (const auto& [offset, bytes] : list_kept_ranges(layout)) {
+    RACKPOOL_TRY(zero_range(file, positions.get_position(begin), positions.get_position(offset)));
+    begin = offset + bytes;
   }
   RACKPOOL_TRY(clear_segment_words(file, layout));
   for (const WordFill& fill : layout.list_initial_fills()) {
-    if (fill.offset == layout.index.offset ||
+    if (fill.offset == layout.index.offset || fill.offset == layout.tenants ||
         std::ranges::count(layout.level_directories, fill.offset) != 0)
       continue;
     std::vector<std::uint64_t> words(fill.bytes / kWordBytes);

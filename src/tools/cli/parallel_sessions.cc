@@ -8,6 +8,15 @@
 #include "core/base/errors.h"
 
 namespace rackpool::cli {
+namespace {
+
+// `corrupt` would say that the thread has finished its part.
+Error convert_to_abort(Error error) {
+  if (error.code != ErrorCode::corrupt) return error;
+  return {ErrorCode::unavailable, "the command was aborted: " + error.describe()};
+}
+
+}  // namespace
 
 Status SessionThread::scan_part(ScanOptions options,
                                 const std::function<Status(const ScanEntry&)>& visit) {
@@ -33,10 +42,11 @@ Status run_parallel_sessions(Node& node, const std::function<Status(SessionThrea
   threads.reserve(thread_count);
   for (std::uint32_t index = 0; index < thread_count; ++index) {
     threads.emplace_back([&, index] {
-      Status status = node.open_session().and_then([&](Session session) {
-        SessionThread thread{std::move(session), index, thread_count, stop_source.get_token()};
-        return work(thread);
-      });
+      Status status =
+          node.open_session().map_error(convert_to_abort).and_then([&](Session session) {
+            SessionThread thread{std::move(session), index, thread_count, stop_source.get_token()};
+            return work(thread);
+          });
       if (has_error(status, ErrorCode::corrupt)) {
         std::call_once(damage_flag, [&] { damage_error = status; });
       } else if (!status && stop_source.request_stop()) {

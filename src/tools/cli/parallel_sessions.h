@@ -22,8 +22,8 @@ struct SessionThread {
   std::stop_token stop_token;
 };
 
-// Runs `work` on several threads, and returns the first error. `corrupt` stops no other
-// thread, and is returned only if none has another error.
+// Runs `work` on several threads, and returns the first error. `corrupt` comes only from
+// `work`, stops no other thread, and is returned only if none has another error.
 [[nodiscard]] Status run_parallel_sessions(Node& node,
                                            const std::function<Status(SessionThread&)>& work);
 

@@ -171,6 +171,46 @@ TEST(DeviceLoss, ALostShardIsNamedAndTheOtherValuesStayReadable) {
   });
 }
 
+TEST(DeviceLoss, ExpiredValuesFailNoReadOfAReadOnlyPool) {
+  expect_no_violation([](World& world, Scenario& scenario) {
+    std::vector<std::string> names(kValueCount);
+    for (int index = 0; index < kValueCount; ++index) names[index] = make_name(index);
+    scenario.run_in_session(NodeId{0}, [&](Session& session) {
+      const ExpiryTime expiry = session.compute_expiry(20s).value();
+      for (const std::string& name : std::span(names).first(50)) {
+        scenario.require_condition(
+            session.put({"expiring", name}, to_bytes(make_value(0)), {}, expiry).has_value(),
+            "a put failed");
+      }
+    });
+    scenario.erase_members(choose_data_shard(world.devices->get_map()));
+    const auto count_readable_values = [&](Session& session, std::string_view tenant) {
+      std::vector<Lookup> lookups;
+      lookups.reserve(names.size());
+      for (const std::string& name : names) lookups.push_back({{tenant, name}});
+      if (!session.get_batch(lookups)) return std::ptrdiff_t{-1};
+      return std::ranges::count_if(lookups,
+                                   [](const Lookup& lookup) { return lookup.result.has_value(); });
+    };
+    // The incarnation from before the loss ends at its first access to the shard.
+    scenario.run_in_session(NodeId{0},
+                            [&](Session& session) { count_readable_values(session, "tenant"); });
+    scenario.run_in_session(NodeId{0}, [&](Session& session) {
+      scenario.require_condition(count_readable_values(session, "expiring") > 0,
+                                 "no expiring value has survived");
+      world.scheduler.sleep_for(21s);
+      const std::ptrdiff_t expired_count = count_readable_values(session, "expiring");
+      scenario.require_condition(expired_count == 0, "the batch returned ", expired_count);
+      std::ptrdiff_t scanned_count = 0;
+      const Status status = session.scan({}, [&](const ScanEntry&) { return ++scanned_count > 0; });
+      const std::ptrdiff_t readable_count = count_readable_values(session, "tenant");
+      scenario.require_condition(
+          !status && status.error().code == ErrorCode::corrupt && scanned_count == readable_count,
+          "the scan found ", scanned_count, " of ", readable_count, " readable values");
+    });
+  });
+}
+
 TEST(DeviceLoss, PagesAreLoadedAgainAfterALoss) {
   expect_no_violation([](World& world, Scenario& scenario) {
     const auto read_pages = [&](Session& session) {
