@@ -4,6 +4,7 @@
 
 #include "core/fabric/pool_file/session_record.h"
 #include "core/pool/creation/shard_plan.h"
+#include "services/device/device_snapshot.h"
 #include "support/temporary_directory.h"
 
 namespace rackpool::device {
@@ -15,7 +16,7 @@ class ReplicaFilesTest : public testing::Test {
  protected:
   void SetUp() override {
     setenv("RACKPOOL_STATE_DIRECTORY", directory_.get_path().c_str(), 1);
-    ASSERT_TRUE(files_.consume_snapshot(snapshot_));
+    ASSERT_TRUE(consume_snapshot(memory_, snapshot_));
     ASSERT_TRUE(files_.save_map(map_));
     replica_ = files_.create_replica(map_, kRootShard, id_).value();
     ASSERT_TRUE(replica_->record_progress(1, 1));
@@ -62,9 +63,9 @@ TEST_F(ReplicaFilesTest, MemoryThatLacksOneChangeIsStaleEvenThroughASnapshot) {
   restore_old_memory();
   EXPECT_EQ(count_replicas(), 0);
   EXPECT_EQ(files_.list_stale_paths().size(), 1);
-  ASSERT_TRUE(files_.save_snapshot(snapshot_));
+  ASSERT_TRUE(save_snapshot(memory_, snapshot_));
   simulate_reboot();
-  ASSERT_TRUE(files_.consume_snapshot(snapshot_));
+  ASSERT_TRUE(consume_snapshot(memory_, snapshot_));
   EXPECT_EQ(count_replicas(), 0);
 }
 
@@ -77,13 +78,13 @@ TEST_F(ReplicaFilesTest, CopyFromAnEarlierBootIsStale) {
 
 TEST_F(ReplicaFilesTest, SnapshotSurvivesOneRebootButNotASecondUse) {
   replica_.reset();
-  ASSERT_TRUE(files_.save_snapshot(snapshot_));
+  ASSERT_TRUE(save_snapshot(memory_, snapshot_));
   fs::copy(snapshot_, copy_);
   simulate_reboot();
-  ASSERT_TRUE(files_.consume_snapshot(snapshot_));
+  ASSERT_TRUE(consume_snapshot(memory_, snapshot_));
   EXPECT_EQ(count_replicas(), 1);
   simulate_reboot();
-  ASSERT_TRUE(files_.consume_snapshot(copy_));
+  ASSERT_TRUE(consume_snapshot(memory_, copy_));
   EXPECT_EQ(count_replicas(), 0);
 }
 

@@ -9,7 +9,7 @@
 #include "qualification/load/steal_monitor.h"
 #include "rackpool/pool.h"
 #include "services/device/device_changes.h"
-#include "services/device/replica_files.h"
+#include "services/device/device_snapshot.h"
 #include "tools/rack/device_launcher.h"
 
 namespace rackpool::torture {
@@ -80,9 +80,9 @@ Status DeviceFaults::inject_fault(std::string_view kind, std::uint32_t device_id
   if (kind == "both" || kind == "in" || kind == "out")
     return rack::inject_device_fault(rack_, "cut", device_ids, kind);
   if (kind != "old-memory") return rack::inject_device_fault(rack_, kind, device_ids);
-  const device::ReplicaFiles files(rack_.get_device_memory(device_id));
   RACKPOOL_TRY(rack::inject_device_fault(rack_, "erase", device_ids));
-  return files.consume_snapshot(get_old_memory_directory(rack_));
+  return device::consume_snapshot(rack_.get_device_memory(device_id),
+                                  get_old_memory_directory(rack_));
 }
 
 Status DeviceFaults::end_fault(std::string_view kind, std::uint32_t device_id) const {
@@ -119,8 +119,8 @@ Status DeviceFaults::run_fault(std::string_view kind) {
   RACKPOOL_TRY(wait_for_pool(/*needs_all_copies=*/true));
   RACKPOOL_ASSIGN(inspector, Inspector::open({rack_.directory}));
   if (kind == "old-memory") {
-    RACKPOOL_TRY(device::ReplicaFiles(rack_.get_device_memory(device_id))
-                     .save_snapshot(get_old_memory_directory(rack_)));
+    RACKPOOL_TRY(
+        device::save_snapshot(rack_.get_device_memory(device_id), get_old_memory_directory(rack_)));
     std::this_thread::sleep_for(200ms);
     RACKPOOL_TRY(wait_for_pool(/*needs_all_copies=*/true));
   }

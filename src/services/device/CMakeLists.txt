@@ -6,6 +6,7 @@ find_package(spdlog REQUIRED)
 pkg_check_modules(device_curl REQUIRED IMPORTED_TARGET GLOBAL libcurl)
 
 add_library(rackpool_device_status STATIC device_changes.cc device_report.cc device_status.cc
+                                          device_snapshot.cc replica_header.cc
                                           etcd_program.cc failure_detector.cc move_planner.cc
                                           redundancy_check.cc replica_files.cc)
 target_link_libraries(rackpool_device_status PUBLIC rackpool_support nlohmann_json::nlohmann_json

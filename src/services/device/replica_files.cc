@@ -1,7 +1,6 @@
 #include "services/device/replica_files.h"
 
 #include <sys/mman.h>
-#include <sys/sendfile.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,10 +10,10 @@
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/units.h"
-#include "core/fabric/pool_file/generation_record.h"
 #include "core/fabric/pool_file/session_record.h"
 #include "core/fabric/transport/local/device_files.h"
 #include "core/layout/layout.h"
+#include "services/device/replica_header.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 
@@ -23,60 +22,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kMapName = "map";
-constexpr const char* kSnapshotIdName = "snapshot-id";
-constexpr std::string_view kReplicaPrefix = "replica-";
 constexpr std::uint64_t kPageBytes = 4096;
 static_assert(kPageBytes == local::kReplicaHeaderBytes);
-// "RPREPL01"
-constexpr std::uint64_t kReplicaMagic = 0x31304c5045525052;
-
-// The first page of a replica's file. The pool's address space follows it.
-struct ReplicaHeader {
-  std::uint64_t magic = kReplicaMagic;
-  std::uint64_t pool_id = 0;
-  std::uint64_t shard = 0;
-  // Rises with each change, so that the process notices if an older copy overwrites the file.
-  std::uint64_t change_count = 0;
-  // The position of the last change. `record_number` is stored first, so a crash between the two
-  // stores leaves a lower position.
-  std::uint64_t term = 0;
-  std::uint64_t record_number = 0;
-  // Names the SessionRecord. It is the file's first replica id.
-  std::uint64_t instance_id = 0;
-};
-
-std::optional<ReplicaHeader> read_header(const FileDescriptor& file) {
-  ReplicaHeader header;
-  const bool is_valid = ::pread(file.get(), &header, sizeof header, 0) == sizeof header &&
-                        header.magic == kReplicaMagic;
-  return is_valid ? std::optional(header) : std::nullopt;
-}
 
 FileDescriptor open_for_reading(const fs::path& path) {
   return FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
 }
 
-// The header is read again after the record, because a running device stores into it first.
 bool is_current(const FileDescriptor& file) {
-  std::optional<ReplicaHeader> header = read_header(file);
-  if (!header) return false;
-  const SessionState state =
-      SessionRecord::load_state(get_record_user(file.get()), header->instance_id)
-          .value_or(SessionState{});
-  header = read_header(file);
-  return header && state.generation != 0 && header->change_count >= state.round_count;
-}
-
-// Creates the record if it is missing, and never lowers its count.
-Result<std::unique_ptr<SessionRecord>> open_session_record(const FileDescriptor& file) {
-  const std::optional<ReplicaHeader> header = read_header(file);
-  if (!header) return make_error(ErrorCode::corrupt, "the header of a replica is damaged");
-  RACKPOOL_ASSIGN(record, SessionRecord::open(get_record_user(file.get()), header->instance_id));
-  SessionState& state = record->get_state();
-  state.round_count = std::max(state.round_count, header->change_count);
-  state.generation = 1;
-  return std::move(record);
+  return read_replica_age(file) == ReplicaAge::current;
 }
 
 std::uint64_t get_file_bytes(const ShardMap& map) {
@@ -208,57 +162,6 @@ std::vector<fs::path> list_replica_paths(const fs::path& directory) {
   return paths;
 }
 
-// Keeps the holes.
-Status copy_sparse_file(const fs::path& source_path, const fs::path& destination_path) {
-  const FileDescriptor source(::open(source_path.c_str(), O_RDONLY | O_CLOEXEC));
-  const FileDescriptor destination(
-      ::open(destination_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  bool is_copied = source && destination &&
-                   ::ftruncate(destination.get(), ::lseek(source.get(), 0, SEEK_END)) == 0;
-  for (off_t begin = 0; is_copied;) {
-    begin = ::lseek(source.get(), begin, SEEK_DATA);
-    if (begin < 0) {
-      is_copied = errno == ENXIO;
-      break;
-    }
-    const off_t end = ::lseek(source.get(), begin, SEEK_HOLE);
-    is_copied = ::lseek(destination.get(), begin, SEEK_SET) == begin &&
-                ::sendfile(destination.get(), source.get(), &begin, end - begin) > 0;
-  }
-  if (is_copied && ::fsync(destination.get()) == 0) return {};
-  return make_system_error(concatenate("cannot copy ", source_path, " to ", destination_path));
-}
-
-// The map comes last, so a directory that has one is complete.
-Status copy_directory(const fs::path& source, const fs::path& destination, bool is_new_snapshot) {
-  RACKPOOL_TRY(remove_replica_directory(destination));
-  RACKPOOL_TRY(daemon::create_private_directory(destination));
-  for (const fs::path& path : list_replica_paths(source)) {
-    if (!is_new_snapshot || is_current(open_for_reading(path)))
-      RACKPOOL_TRY(copy_sparse_file(path, destination / path.filename()));
-  }
-  if (is_new_snapshot) {
-    RACKPOOL_TRY(replace_file(destination / kSnapshotIdName,
-                              std::to_string(get_system_runtime().get_random()),
-                              Durability::power_loss));
-  }
-  RACKPOOL_TRY(sync_file(destination));
-  RACKPOOL_ASSIGN(map_bytes, daemon::read_file(source / kMapName));
-  RACKPOOL_TRY(replace_file(destination / kMapName, map_bytes, Durability::power_loss));
-  return sync_file(destination.parent_path());
-}
-
-// Returns nullopt if `directory` has no snapshot, or one that this machine has already consumed.
-Result<std::optional<std::uint64_t>> find_unused_snapshot_id(const fs::path& directory) {
-  if (!ReplicaFiles(directory).load_map()) return std::nullopt;
-  const Result<std::uint64_t> id =
-      parse_integer<std::uint64_t>(daemon::read_file(directory / kSnapshotIdName).value_or(""));
-  if (!id) return std::nullopt;
-  RACKPOOL_ASSIGN(record, load_generation_record(::geteuid(), *id));
-  if (record.generation == GenerationRecord::kRetiredGeneration) return std::nullopt;
-  return *id;
-}
-
 }  // namespace
 
 fs::path ReplicaFiles::get_path(ShardId shard, ReplicaId replica) const {
@@ -337,7 +240,7 @@ void ReplicaFiles::remove_replicas_except(const std::vector<ReplicaReport>& kept
     ::unlink(path.c_str());
     // A restored replica has a second link.
     struct stat status = {};
-    if (const std::optional<ReplicaHeader> header = read_header(file);
+    if (const Result<ReplicaHeader> header = read_header(file);
         header && ::fstat(file.get(), &status) == 0 && status.st_nlink == 0) {
       SessionRecord::remove_if_unused(get_record_user(file.get()), header->instance_id);
       // A node may still map the file. Its term word is clear, or its reset count has changed.
@@ -345,34 +248,6 @@ void ReplicaFiles::remove_replicas_except(const std::vector<ReplicaReport>& kept
                   status.st_size);
     }
   }
-}
-
-Status ReplicaFiles::save_snapshot(const fs::path& snapshot_directory) const {
-  if (!load_map()) return {};
-  Status status = copy_directory(directory_, snapshot_directory, /*is_new_snapshot=*/true);
-  if (!status) std::ignore = remove_replica_directory(snapshot_directory);
-  return status;
-}
-
-Status ReplicaFiles::consume_snapshot(const fs::path& snapshot_directory) const {
-  RACKPOOL_ASSIGN(snapshot_id, find_unused_snapshot_id(snapshot_directory));
-  if (!load_map() && ReplicaFiles(snapshot_directory).load_map())
-    RACKPOOL_TRY(copy_directory(snapshot_directory, directory_, /*is_new_snapshot=*/false));
-  RACKPOOL_TRY(daemon::create_private_directory(directory_));
-  if (snapshot_id) {
-    for (const fs::path& path : list_replica_paths(snapshot_directory)) {
-      if (const FileDescriptor file = open_for_reading(path); read_header(file))
-        RACKPOOL_TRY(open_session_record(file));
-    }
-    remove_obsolete_records(::geteuid());
-    RACKPOOL_TRY(store_generation_record(::geteuid(),
-                                         {.instance_id = *snapshot_id,
-                                          .generation = GenerationRecord::kRetiredGeneration,
-                                          .token_bound = read_clock_token(),
-                                          .pool_path = directory_},
-                                         /*is_durable=*/true));
-  }
-  return remove_replica_directory(snapshot_directory);
 }
 
 Status remove_replica_directory(const fs::path& directory) {

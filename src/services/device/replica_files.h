@@ -1,10 +1,8 @@
 // A device's memory: a directory on a tmpfs, with the latest adopted map and one sparse file for
-// each replica. It outlives the device's process, and a snapshot of it outlives a reboot.
+// each replica. It outlives the device's process; see device_snapshot.h for a reboot.
 //
-// An older copy of a replica is consistent in itself, so two records outside it reveal its age:
-// 1. A replica is current only if its SessionRecord exists and has counted no later change.
-// 2. A snapshot holds only current replicas, and restores their SessionRecords once. A retired
-//    GenerationRecord under the snapshot's random id prevents a second use.
+// An older copy of a replica is consistent in itself, so a replica is current only if its
+// SessionRecord exists and has counted no later change.
 #pragma once
 
 #include <filesystem>
@@ -36,12 +34,6 @@ class ReplicaFiles {
       const ShardMap& map, ShardId shard, ReplicaId previous, ReplicaId replica) const;
   // It also removes their SessionRecords.
   void remove_replicas_except(const std::vector<ReplicaReport>& kept_replicas) const;
-
-  // Durably copies the directory, which no process uses, unless it has no map.
-  [[nodiscard]] Status save_snapshot(const std::filesystem::path& snapshot_directory) const;
-  // Fills a directory without a map from the snapshot, if there is one. Then it durably deletes the
-  // snapshot, which the next change would outdate.
-  [[nodiscard]] Status consume_snapshot(const std::filesystem::path& snapshot_directory) const;
 
  private:
   [[nodiscard]] std::filesystem::path get_path(ShardId shard, ReplicaId replica) const;

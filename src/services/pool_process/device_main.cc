@@ -11,6 +11,8 @@
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "core/base/standard_descriptors.h"
+#include "services/device/device_snapshot.h"
+#include "services/device/map_file.h"
 #include "services/device/replica_files.h"
 #include "services/pool_process/device_process.h"
 #include "services/pool_process/process_setup.h"
@@ -23,8 +25,10 @@ enum class ExitReason { stop_signal, pool_replaced };
 
 constexpr int kPoolReplacedSignal = SIGUSR2;
 
+// At a stop signal, it keeps the replicas open in `final_replicas`.
 Result<ExitReason> serve_until_signal(const daemon::RackLayout& rack, std::uint32_t device_id,
-                                      const sigset_t& signals) {
+                                      const sigset_t& signals,
+                                      std::vector<OpenReplica>& final_replicas) {
   const daemon::ProcessLayout layout = rack.get_device(device_id);
   RACKPOOL_ASSIGN(settings, daemon::load_settings(layout.get_settings_file()));
   ::unlink(layout.get_cut_file().c_str());
@@ -34,12 +38,37 @@ Result<ExitReason> serve_until_signal(const daemon::RackLayout& rack, std::uint3
     int signal_number = 0;
     sigwait(&signals, &signal_number);
     if (signal_number == kPoolReplacedSignal) return ExitReason::pool_replaced;
-    if (signal_number != daemon::kCutSignal) return ExitReason::stop_signal;
+    if (signal_number != daemon::kCutSignal) {
+      RACKPOOL_ASSIGN(replicas, open_process_replicas("/proc/self"));
+      final_replicas = std::move(replicas);
+      return ExitReason::stop_signal;
+    }
     const std::string directions = daemon::read_file(layout.get_cut_file()).value_or("");
     spdlog::warn("injected cut of directions '{}'", directions);
     process->set_cut(directions == "in" || directions == "both",
                      directions == "out" || directions == "both");
   }
+}
+
+Status save_memory(const daemon::RackLayout& rack, std::uint32_t device_id,
+                   const std::vector<OpenReplica>& final_replicas) {
+  const std::filesystem::path memory_directory = rack.get_device_memory(device_id);
+  const std::filesystem::path snapshot_directory = rack.get_device_snapshot(device_id);
+  // A snapshot in memory would not survive a reboot either.
+  struct statfs file_system = {};
+  ::statfs(rack.get_nodes_directory().c_str(), &file_system);
+  Status status = file_system.f_type == TMPFS_MAGIC
+                      ? Status{}
+                      : save_snapshot(memory_directory, snapshot_directory);
+  if (final_replicas.empty() || ReplicaFiles(memory_directory).load_map() ||
+      has_unused_snapshot(snapshot_directory).value_or(false)) {
+    return status;
+  }
+  // A logout has deleted the directory, so only this process has the replicas.
+  const std::filesystem::path map_path = rack.get_device_map_file(device_id);
+  const std::optional<ShardMap> map = MapFile(map_path).get_map();
+  if (!map) return make_error(ErrorCode::io_error, concatenate("cannot read ", map_path));
+  return save_open_replicas(final_replicas, *map, snapshot_directory);
 }
 
 Status run_device(const daemon::RackLayout& rack, std::uint32_t device_id) {
@@ -50,18 +79,18 @@ Status run_device(const daemon::RackLayout& rack, std::uint32_t device_id) {
   sigaddset(&signals, kPoolReplacedSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
-  const ReplicaFiles files(rack.get_device_memory(device_id));
-  RACKPOOL_TRY(files.consume_snapshot(rack.get_device_snapshot(device_id)));
-  Result<ExitReason> reason;
-  do {
-    reason = catch_exceptions([&] { return serve_until_signal(rack, device_id, signals); });
-  } while (reason == ExitReason::pool_replaced);
-  // A snapshot in memory would not survive a reboot either.
-  struct statfs file_system = {};
-  ::statfs(rack.get_nodes_directory().c_str(), &file_system);
-  Status status = file_system.f_type == TMPFS_MAGIC
-                      ? Status{}
-                      : files.save_snapshot(rack.get_device_snapshot(device_id));
+  std::vector<OpenReplica> final_replicas;
+  Result<ExitReason> reason = catch_exceptions([&]() -> Result<ExitReason> {
+    RACKPOOL_TRY(
+        consume_snapshot(rack.get_device_memory(device_id), rack.get_device_snapshot(device_id)));
+    while (true) {
+      RACKPOOL_ASSIGN(exit_reason, serve_until_signal(rack, device_id, signals, final_replicas));
+      if (exit_reason != ExitReason::pool_replaced) return exit_reason;
+    }
+  });
+  // Also after a failed start, which may have retired the previous snapshot.
+  Status status = save_memory(rack, device_id, final_replicas);
+  if (!reason && !status) spdlog::error("cannot save a snapshot: {}", status.error().message);
   RACKPOOL_TRY(reason);
   return status;
 }

@@ -3,10 +3,16 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <csignal>
+
 #include "core/base/errors.h"
+#include "core/base/units.h"
 #include "services/daemon/settings.h"
+#include "services/device/device_snapshot.h"
 #include "services/support/files.h"
 #include "tools/rack/memory_pool.h"
+#include "tools/rack/process.h"
+#include "tools/rack/rack_files.h"
 
 namespace rackpool::rack {
 namespace {
@@ -23,7 +29,7 @@ fs::path read_memory_link(const RackLayout& rack) {
 }
 
 Status create_memory_link(const RackLayout& rack, const fs::path& target) {
-  if (has_device_memory(rack)) ::unlink(rack.get_device_memory_link().c_str());
+  if (has_device_memory(rack)) return update_link(rack, rack.get_device_memory_link(), target);
   if (::symlink(target.c_str(), rack.get_device_memory_link().c_str()) == 0) return {};
   return make_system_error(concatenate("cannot create ", rack.get_device_memory_link()));
 }
@@ -82,16 +88,57 @@ Status provide_device_memory(const RackLayout& rack, std::uint64_t required_byte
 Status save_device_snapshots(const RackLayout& rack) {
   if (!is_memory_present(rack) || is_on_tmpfs(rack.get_nodes_directory())) return {};
   for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id) {
-    // A device deletes its snapshot before it changes its memory.
-    if (device::load_saved_pool(rack.get_device_snapshot(id))) continue;
-    const device::ReplicaFiles files(rack.get_device_memory(id));
-    if (const Status status = files.save_snapshot(rack.get_device_snapshot(id)); !status) {
+    const Status status =
+        device::save_snapshot(rack.get_device_memory(id), rack.get_device_snapshot(id));
+    if (!status) {
       return make_error(status.error().code,
                         concatenate("the pool stays only in memory, where a reboot or a logout ",
                                     "deletes it: ", status.error().message));
     }
   }
   return {};
+}
+
+Status stop_devices_with_deleted_memory(const RackLayout& rack) {
+  std::vector<std::pair<std::uint32_t, Process>> devices;
+  std::uint64_t required_bytes = 0;
+  for (const std::uint32_t id : list_local_devices(rack)) {
+    if (device::ReplicaFiles(rack.get_device_memory(id)).load_map()) continue;
+    const std::optional<pid_t> pid = find_process_id(rack.get_device(id));
+    RACKPOOL_ASSIGN(process, Process::find_lock_holder(rack.get_device(id)));
+    if (!pid || !process) continue;
+    RACKPOOL_ASSIGN(replicas, device::open_process_replicas(concatenate("/proc/", *pid)));
+    for (const device::OpenReplica& replica : replicas) {
+      if (struct stat status = {}; ::fstat(replica.file.get(), &status) == 0)
+        required_bytes += status.st_blocks * S_BLKSIZE;
+    }
+    if (!replicas.empty()) devices.emplace_back(id, std::move(*process));
+  }
+  if (devices.empty()) return {};
+  if (const std::uint64_t available_bytes = fs::space(rack.get_nodes_directory()).available;
+      available_bytes < required_bytes) {
+    return make_error(
+        ErrorCode::io_error,
+        concatenate("the pool stays only in its running devices, whose files were deleted: its ",
+                    "snapshot needs ", format_size(required_bytes), ", but ", rack.directory,
+                    " has only ", format_size(available_bytes), " available"));
+  }
+  for (const auto& [id, process] : devices) {
+    record_stop_request(rack.get_device(id));
+    RACKPOOL_TRY(process.send_signal(SIGTERM));
+  }
+  Status status;
+  for (const auto& [id, process] : devices) {
+    // A kill would lose the pool, so the copy has no timeout.
+    while (!process.wait_for_exit(std::chrono::steady_clock::now() + std::chrono::seconds(1))) {
+    }
+    if (device::has_unused_snapshot(rack.get_device_snapshot(id)).value_or(false)) continue;
+    status =
+        make_error(ErrorCode::io_error,
+                   concatenate("device ", id, ", whose files were deleted, could not save its ",
+                               "memory; see ", rack.get_device(id).get_log_file()));
+  }
+  return status;
 }
 
 Status erase_device_memory(const RackLayout& rack, std::uint32_t device_id) {

@@ -17,6 +17,9 @@ namespace rackpool::rack {
 [[nodiscard]] Status provide_device_memory(const daemon::RackLayout& rack,
                                            std::uint64_t required_bytes);
 [[nodiscard]] Status save_device_snapshots(const daemon::RackLayout& rack);
+// Lets each running device whose files a logout has deleted save its snapshot and exit. If the disk
+// lacks the space, it fails and stops none.
+[[nodiscard]] Status stop_devices_with_deleted_memory(const daemon::RackLayout& rack);
 [[nodiscard]] Status erase_device_memory(const daemon::RackLayout& rack, std::uint32_t device_id);
 // Removes the memory and the snapshots of all devices, and the record of their conversion.
 [[nodiscard]] Status remove_device_memory(const daemon::RackLayout& rack);

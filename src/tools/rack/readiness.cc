@@ -30,12 +30,13 @@ std::string read_last_log_line(const ProcessLayout& layout) {
 }
 
 // The executor of a stopped pool first reads its whole index, at 80 MB/s or more. A device first
-// loads or allocates its memory, at 100 MB/s or more.
+// loads or allocates its memory, which is at most two copies of the pool, at 100 MB/s or more.
 Duration get_start_timeout(const RackLayout& rack) {
   if (const std::vector<std::uint32_t> device_ids = list_local_devices(rack); !device_ids.empty()) {
     const auto settings = daemon::load_settings(rack.get_device(device_ids[0]).get_settings_file());
-    return kStartTimeout +
-           std::chrono::seconds(settings ? settings->pool.pool_bytes / 100'000'000 : 0);
+    const std::uint64_t file_bytes =
+        settings ? compute_pool_file_bytes(settings->pool).value_or(settings->pool.pool_bytes) : 0;
+    return kStartTimeout + std::chrono::seconds(2 * file_bytes / 100'000'000);
   }
   constexpr Duration kTimePerIndexEntry = std::chrono::nanoseconds(200);
   const Result<PoolOptions> options = load_pool_options(rack.directory / "pool");

@@ -222,6 +222,7 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   for (const NodeId node_id : pinning_ids) release_unmounted_pins(rack, node_id);
   RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
   wait_for_executor(rack.get_pool_process());
+  if (options.keeps_pool) RACKPOOL_TRY(stop_devices_with_deleted_memory(rack));
   // A device's memory is complete at every instant.
   RACKPOOL_TRY(kill_process_trees(devices));
   std::ranges::move(device_processes, std::back_inserter(processes));

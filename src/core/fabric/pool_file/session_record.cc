@@ -40,7 +40,9 @@ Result<SessionState> SessionRecord::load_state(uid_t user_id, std::uint64_t inst
   if (has_error(file, ErrorCode::not_found)) return SessionState{};
   if (!file) return tl::unexpected(file.error());
   SessionState state;
-  return pread(file->get(), &state, sizeof state, 0) == sizeof state ? state : SessionState{};
+  const ssize_t size = pread(file->get(), &state, sizeof state, 0);
+  if (size < 0) return make_system_error(concatenate("cannot read session record ", instance_id));
+  return size == sizeof state ? state : SessionState{};
 }
 
 Status SessionRecord::record_write_error(uid_t user_id, std::uint64_t instance_id) {
