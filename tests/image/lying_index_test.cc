@@ -30,7 +30,7 @@ class LyingIndexTest : public LazyStartFixture {
     return mount_image(0, reference, "victim", registry_.set_password("secret", "word")).value();
   }
 
-  // Expects that the file is not served, although the pool has its pages, until the rejection.
+  // Expects that the file is not served, although the pool has its pages.
   void expect_no_read(const Chain& chain) {
     EXPECT_EQ(read_file(chain, kPath, /*is_cached=*/true), "");
     auto read = std::async(std::launch::async, [&] { return read_file(chain, kPath); });
@@ -38,7 +38,37 @@ class LyingIndexTest : public LazyStartFixture {
     EXPECT_EQ(read_file(chain, kPath, /*is_cached=*/true), "");
     release_blobs();
     EXPECT_THAT(read.get(), FailsWith(ErrorCode::corrupt));
+  }
+
+  void expect_no_read_until_rejection(const Chain& chain) {
+    expect_no_read(chain);
     EXPECT_THAT(wait_until_verified(0, chain), FailsWith(ErrorCode::corrupt));
+  }
+
+  // Returns a layer whose blob matches its digest, but not the diffID or the index of `own_`.
+  [[nodiscard]] TestLayer make_invalid_layer(std::string blob) const {
+    TestLayer layer = own_;
+    layer.set_blob(std::move(blob));
+    return layer;
+  }
+
+  // With an index that states the files of `own_`.
+  void expect_rejection_on_both_nodes(const TestLayer& layer) {
+    start_rack(2);
+    // With this clock, node 1 never makes the second attempt that a verdict of its own needs.
+    static ManualClock clock;
+    options_.refetch_clock = &clock;
+    restart_store(1);
+    const auto reference = push_indexed_image("app", {layer}, {{own_}});
+    hold_blob(layer.digest);
+    const std::array chains{start_image(0, reference).value(), start_image(1, reference).value()};
+    ASSERT_TRUE(chains[0].is_provisional());
+    release_blobs();
+    ASSERT_THAT(wait_until_verified(0, chains[0]), FailsWith(ErrorCode::corrupt));
+    ASSERT_TRUE(
+        wait_until([&] { return get_store(1).get_counters().fills.rejected_index_count == 1; }));
+    EXPECT_THAT(wait_until_verified(1, chains[1]), FailsWith(ErrorCode::corrupt));
+    EXPECT_THAT(read_file(chains[1], kPath), FailsWith(ErrorCode::corrupt));
   }
 
   const TestLayer own_ = make_files(100, 1);
@@ -51,7 +81,7 @@ TEST_F(LyingIndexTest, PagesOfAnotherTenantAreNotServed) {
   const Chain victim = mount_secret_image();
   const auto reference = push_indexed_image("app", {own_}, {{secret_}, {"file5"}});
   hold_blob(statement_.pack.digest);
-  expect_no_read(start_image(0, reference).value());
+  expect_no_read_until_rejection(start_image(0, reference).value());
   EXPECT_THAT(verify_files(victim, secret_), IsOk());
 }
 
@@ -62,7 +92,7 @@ TEST_F(LyingIndexTest, PackThatOnlyListsThePagesOfAnotherTenantProvesNothing) {
   registry_.push_blob("app", Digest::parse(statement_.pack.digest.to_string()).value(),
                       std::string(statement_.pack.size, 'x'));
   hold_blob(own_.digest);
-  expect_no_read(start_image(0, reference).value());
+  expect_no_read_until_rejection(start_image(0, reference).value());
 }
 
 TEST_F(LyingIndexTest, ReceiptsOfAnotherTenantProveNothing) {
@@ -79,6 +109,7 @@ TEST_F(LyingIndexTest, ReceiptsOfAnotherTenantProveNothing) {
 
 // The repository serves other bytes under the victim's blob digest, which no range request checks.
 TEST_F(LyingIndexTest, ClaimOfAnotherTenantsLayerGivesNeitherItsTreeNorARecord) {
+  options_.retry_timeout = std::chrono::seconds(3);
   start_rack(1);
   const Chain victim = mount_secret_image();
   const auto reference = push_indexed_image("app", {secret_}, {.packed_paths = {"file5"}});
@@ -94,8 +125,9 @@ TEST_F(LyingIndexTest, ClaimOfAnotherTenantsLayerGivesNeitherItsTreeNorARecord) 
 
   expect_no_read(chain);
   EXPECT_THAT(get_store().open_chain("a", secret_.diff_id), FailsWith(ErrorCode::not_found));
-  EXPECT_TRUE(get_store().find_images("a", reference).empty());
-  EXPECT_THAT(start_image(0, reference), FailsWith(ErrorCode::corrupt));
+  EXPECT_TRUE(chain.is_filling());
+  EXPECT_EQ(get_store().find_leased_images(secret_.diff_id, Owner::tag).size(), 1);
+  EXPECT_THAT(mount_image(0, reference), FailsWith(ErrorCode::corrupt));
   evict_all_pages();
   EXPECT_THAT(verify_refetched_files(victim, secret_), IsOk());
 }
@@ -144,24 +176,28 @@ TEST_F(LyingIndexTest, ForgedFilesReachNoOtherImageAndAreRejectedOnEveryNode) {
   EXPECT_THAT(verify_files(start_image(2, reference, "c").value(), own_), IsOk());
 }
 
-TEST_F(LyingIndexTest, RejectionForAWrongLayerDigestEndsTheFillsOfOtherNodes) {
+TEST_F(LyingIndexTest, RejectionForAWrongDiffIdEndsTheFillsOfOtherNodes) {
+  expect_rejection_on_both_nodes(make_invalid_layer(secret_.blob));
+}
+
+TEST_F(LyingIndexTest, RejectionForAnInvalidArchiveEndsTheFillsOfOtherNodes) {
+  expect_rejection_on_both_nodes(make_invalid_layer(std::string(own_.blob.size(), 'x')));
+}
+
+TEST_F(LyingIndexTest, NodeThatCannotLoadTheLayerAdoptsTheRejection) {
   start_rack(2);
-  // With this clock, node 1 never makes the second attempt that a verdict of its own needs.
+  // With this clock, node 1 makes no second attempt.
   static ManualClock clock;
   options_.refetch_clock = &clock;
   restart_store(1);
-  const auto reference = push_indexed_image("app", {own_});
-  std::string blob = secret_.blob;
-  blob.resize(own_.blob.size());
-  registry_.push_blob("app", own_.digest, blob);
-  hold_blob(own_.digest);
-  const std::array chains{start_image(0, reference).value(), start_image(1, reference).value()};
-  release_blobs();
-  ASSERT_THAT(wait_until_verified(0, chains[0]), FailsWith(ErrorCode::corrupt));
-  ASSERT_TRUE(
-      wait_until([&] { return get_store(1).get_counters().fills.rejected_index_count == 1; }));
-  EXPECT_THAT(wait_until_verified(1, chains[1]), FailsWith(ErrorCode::corrupt));
-  EXPECT_THAT(read_file(chains[1], kPath), FailsWith(ErrorCode::corrupt));
+  const auto reference = push_indexed_image("app", {own_}, {{secret_}});
+  registry_.push_blob("app", own_.digest, "<html>");
+  const Chain chain = start_image(1, reference).value();
+  ASSERT_TRUE(clock.wait_for_waiters());
+  registry_.push_blob("app", own_.digest, own_.blob);
+  ASSERT_THAT(wait_until_verified(0, start_image(0, reference).value()),
+              FailsWith(ErrorCode::corrupt));
+  EXPECT_TRUE(wait_until([&] { return !chain.check_not_rejected(); }));
 }
 
 TEST_F(LyingIndexTest, WrongModeAloneIsRejectedAndTheIndexIsNotUsedAgain) {

@@ -1,10 +1,15 @@
 """Images with start indexes, whose verification a test holds back by hiding their layer."""
 
+import base64
+import json
+import subprocess
+from dataclasses import replace
+
 from container_fixtures import compute_sha256, generate_bytes
 from containerd_fixtures import BASE_LAYER
-from image_builder import build_image, build_layer
+from image_builder import OCI_INDEX, Image, build_image, build_layer, compute_digest
 from registry_fixtures import PUSHING_USER
-from start_index_fixtures import create_key_pair
+from start_index_fixtures import STATEMENT, create_key_pair
 
 # The start pack has /packed, and none of /volume/other.
 HASH_PACKED = ["sha256sum", "/packed"]
@@ -14,6 +19,9 @@ OTHER_BYTES = generate_bytes(2_000_000, 2)
 PACKED_OUTPUT = f"{compute_sha256(PACKED_BYTES)}  /packed\n"
 OTHER_OUTPUT = f"{compute_sha256(OTHER_BYTES)}  /volume/other\n"
 DATA_LAYER = build_layer({"packed": PACKED_BYTES, "volume/other": OTHER_BYTES})
+FORGED_BLOB = bytes(len(DATA_LAYER.blob))
+# It claims the diffID of DATA_LAYER.
+FORGED_LAYER = replace(DATA_LAYER, blob=FORGED_BLOB, digest=compute_digest(FORGED_BLOB))
 
 
 def get_index_count(rack, outcome, node=0):
@@ -27,7 +35,7 @@ class IndexedImages:
         self.cluster, self.registry = cluster, cluster.registry
         self.keys = create_key_pair(cluster.directory)
         self.settings = self.keys.format_settings(self.registry.host)
-        self.blob_path = self.registry.get_blob_path(DATA_LAYER.digest)
+        self.layer = DATA_LAYER
         self.registry.users[PUSHING_USER] = "builder-password"
         cluster.permissions[PUSHING_USER] = ["app", "private", "bob"]
 
@@ -42,13 +50,32 @@ class IndexedImages:
         self.cluster.rack.run_command("pull", base, "--auth-file", auth_file, tenant="builder")
         return reference
 
+    def push_forged_image(self, repository, **config):
+        """Pushes FORGED_LAYER with the index of DATA_LAYER, so that the verification rejects it."""
+        self.push_image(repository, **config)
+        original, forged = (build_image([BASE_LAYER, layer], config)
+                            for layer in (DATA_LAYER, FORGED_LAYER))
+        [referrer] = json.loads(self.registry.read_manifest(
+            f"{repository}:{original.digest.replace(':', '-')}"))["manifests"]
+        statement_file = self.cluster.directory / "statement"
+        statement_file.write_text(
+            referrer["annotations"][STATEMENT].replace(original.digest, forged.digest))
+        signature = subprocess.check_output(["openssl", "pkeyutl", "-sign", "-rawin", "-inkey",
+                                             self.keys.private_file, "-in", statement_file])
+        referrer["annotations"] = {
+            STATEMENT: statement_file.read_text(),
+            "io.rackpool.start-index.signature": base64.b64encode(signature).decode()}
+        referrers = json.dumps({"schemaVersion": 2, "mediaType": OCI_INDEX,
+                                "manifests": [referrer]})
+        self.registry.push_image(f"{repository}:{forged.digest.replace(':', '-')}",
+                                 Image(referrers.encode(), OCI_INDEX))
+        self.layer = FORGED_LAYER
+        return self.registry.push_image(repository, forged)
+
     def hide_layer(self):
-        self.blob_path.unlink()
+        self.registry.get_blob_path(self.layer.digest).unlink()
 
-    def restore_layer(self, blob=DATA_LAYER.blob):
-        self.blob_path.with_name("new").write_bytes(blob)
-        self.blob_path.with_name("new").replace(self.blob_path)
-
-    def replace_layer(self):
-        """Serves other bytes, so that the verification rejects the index."""
-        self.restore_layer(bytes(len(DATA_LAYER.blob)))
+    def restore_layer(self):
+        path = self.registry.get_blob_path(self.layer.digest)
+        path.with_name("new").write_bytes(self.layer.blob)
+        path.with_name("new").replace(path)

@@ -150,6 +150,27 @@ def test_removed_image_that_another_tenant_pulls_again_grants_no_new_container(c
     assert is_secret_stored(rack, "bob")
 
 
+@pytest.mark.parametrize("uses_proxy", [False, True], ids=["without proxy", "after a restart"])
+def test_removed_image_grants_no_new_container_that_gets_its_tree(cluster, uses_proxy):
+    """containerd's first Mounts call names no container, and gets the latest holder's tree."""
+    rack = cluster.start_rack(SETTINGS, nodes=1)
+    containerd, registry = cluster.start_containerd(0, version="2"), cluster.registry
+    cluster.permissions["bob"].append("private")
+    reference = registry.push_image("private", build_data_image(1, 1000)[0])
+    for user in ["bob", "alice"] if uses_proxy else ["alice"]:
+        pod = containerd.run_pod(f"team-{user}")
+        image_id = pull_as(containerd, user, reference)
+        containerd.start_container(pod, image_id, SLEEP)
+    containerd.remove_image(image_id)
+    wait_until(lambda: any(lease.tenant == "team-alice" and lease.holder_data == "removed"
+                           for lease in list_leases(rack, "snapshotter")))
+    containerd.pull_image(reference, uses_proxy, "team-bob", username="bob", password=USERS["bob"])
+    if uses_proxy:
+        restart_node_and_reconnect(rack, containerd)
+    assert "not authorised" in expect_rpc_error(None, containerd.start_container, pod, image_id,
+                                                SLEEP)
+
+
 @pytest.mark.parametrize("version, restarts_node, uses_proxy", [
     ("1.6", False, True), ("2", True, True), ("1.7", True, False)])
 def test_removal_ends_access_although_another_tenant_pulls_before_the_next_comparison(

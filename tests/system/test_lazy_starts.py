@@ -17,6 +17,7 @@ from containerd_fixtures import (  # noqa: F401
 from image_builder import build_image, build_layer
 from lazy_start_fixtures import (DATA_LAYER, HASH_OTHER, HASH_PACKED, OTHER_OUTPUT, PACKED_OUTPUT,
                                  IndexedImages, get_index_count)
+from node_records import list_image_records
 from rack_driver import needs_root, wait_until
 
 pytestmark = needs_root
@@ -76,11 +77,11 @@ def test_container_survives_kills_of_its_node_before_and_after_the_verification(
 
 
 def test_rejection_kills_only_the_containers_of_that_image_on_every_node(cluster, images):
-    rack, reference = cluster.rack, images.push_image("app")
+    rack, reference = cluster.rack, images.push_forged_image("app")
     images.hide_layer()
     containers = [start_shell(rack, reference, "read line", node=node) for node in (0, 1)]
     other = start_shell(rack, reference.replace(":latest", ":base"), "read line; echo alive")
-    images.replace_layer()
+    images.restore_layer()
     for container in containers:
         assert container.wait(TIMEOUT_S) == 128 + signal.SIGKILL
         container.communicate()
@@ -88,8 +89,9 @@ def test_rejection_kills_only_the_containers_of_that_image_on_every_node(cluster
     assert "is rejected" in rack.read_log(0)
     assert get_index_count(rack, "rejected") == 1
 
-    images.restore_layer()
-    assert rack.run_command("run", reference, "--", *HASH_OTHER).stdout.decode() == OTHER_OUTPUT
+    # The next start loads the real layer.
+    result = rack.run_command("run", reference, "--", *HASH_PACKED, check=False)
+    assert result.returncode != 0 and "diffID mismatch" in result.stderr
     assert get_index_count(rack, "ignored") == 1
 
 
@@ -115,13 +117,14 @@ def test_pod_starts_without_the_layer_and_keeps_running(cluster, images, version
 
 
 def test_rejection_kills_the_pods_container_and_ends_its_authorisation(cluster, images):
-    reference, containerd = images.push_image("private"), cluster.start_containerd(0, version="2")
+    reference = images.push_forged_image("private")
+    containerd = cluster.start_containerd(0, version="2")
     pod = containerd.run_pod("team-alice")
     images.hide_layer()
     image_id = pull_as(containerd, "alice", reference)
     container = containerd.start_container(pod, image_id, SLEEP)
     created = containerd.create_container(pod, image_id, SLEEP)
-    images.replace_layer()
+    images.restore_layer()
     wait_until(lambda: containerd.has_exited(container), TIMEOUT_S)
     expect_rpc_error(None, containerd.runtime.call_method, "StartContainer", "Id", id=created)
     expect_rpc_error(None, containerd.start_container, pod, image_id, SLEEP)
@@ -129,7 +132,7 @@ def test_rejection_kills_the_pods_container_and_ends_its_authorisation(cluster, 
 
 def test_claim_of_another_tenants_layers_gets_no_copy_of_their_volume(cluster, images):
     """containerd fills a VOLUME from a snapshot before it tells whose container that is."""
-    reference = images.push_image("bob", Volumes={"/volume": {}})
+    reference = images.push_forged_image("bob", Volumes={"/volume": {}})
     containerd = cluster.start_containerd(0, version="2")
     pods = {user: containerd.run_pod(f"team-{user}") for user in ("alice", "bob")}
     alice_id = pull_as(containerd, "alice", cluster.registry.push_image(
@@ -141,13 +144,14 @@ def test_claim_of_another_tenants_layers_gets_no_copy_of_their_volume(cluster, i
         start = executor.submit(expect_rpc_error, None, containerd.runtime.call_method,
                                 "StartContainer", "Id", id=container)
         assert containerd.run_container(pods["alice"], alice_id, HASH_OTHER) == OTHER_OUTPUT
-        images.replace_layer()
+        images.restore_layer()
         assert "not authorised" in start.result()
 
 
 def test_container_that_was_created_on_a_rejected_claim_does_not_start(cluster, images):
     """Its user and its volumes have come from Bob's tree, although Alice's layers are verified."""
-    reference, containerd = images.push_image("bob"), cluster.start_containerd(0, version="2")
+    reference = images.push_forged_image("bob")
+    containerd = cluster.start_containerd(0, version="2")
     pod = containerd.run_pod("team-alice")
     images.hide_layer()
     image_id = pull_as(containerd, "bob", reference)
@@ -160,17 +164,18 @@ def test_container_that_was_created_on_a_rejected_claim_does_not_start(cluster, 
         start = executor.submit(expect_rpc_error, None, containerd.runtime.call_method,
                                 "StartContainer", "Id", id=container)
         assert containerd.run_container(pod, image_id, HASH_OTHER) == OTHER_OUTPUT
-        images.replace_layer()
+        images.restore_layer()
         assert "is rejected" in start.result()
 
 
 @pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True,
                    reason="containerd reports no pull that finds all its snapshots.")
 def test_rejected_claim_leaves_the_real_image_usable_without_the_proxy(cluster, images):
-    reference, containerd = images.push_image("bob"), cluster.start_containerd(0, version="2")
+    reference = images.push_forged_image("bob")
+    containerd = cluster.start_containerd(0, version="2")
     images.hide_layer()
     pull_as(containerd, "bob", reference)
-    images.replace_layer()
+    images.restore_layer()
     wait_until(lambda: get_index_count(cluster.rack, "rejected") == 1, TIMEOUT_S)
     real_layer = build_layer(gzip.decompress(DATA_LAYER.blob), "none")
     real_reference = cluster.registry.push_image("app:v1", build_image([BASE_LAYER, real_layer]))
@@ -178,6 +183,35 @@ def test_rejected_claim_leaves_the_real_image_usable_without_the_proxy(cluster, 
     assert containerd.run_ctr("run", "--rm", "--snapshotter", "rackpool", "--runc-root",
                               str(containerd.directory / "runc"), real_reference,
                               uuid.uuid4().hex[:16], *HASH_OTHER) == OTHER_OUTPUT
+
+
+def restart_rack(cluster, images, containerd):
+    """Returns once the node has deleted the records of the trees that `down` has ended."""
+    containerd.stop_process()
+    cluster.rack.run_command("down")
+    cluster.start_rack(images.settings, nodes=2)
+    containerd.start_process()
+    containerd.run_ctr("snapshots", "--snapshotter", "rackpool", "list")
+    wait_until(lambda: not any(b"start_index_digest" in row.record
+                               for row in list_image_records(cluster.rack)), TIMEOUT_S)
+
+
+def test_writable_layer_on_a_confirmed_tree_outlasts_the_rack(cluster, images):
+    reference, containerd = images.push_image("app"), cluster.start_containerd(0, version="1.7")
+    images.hide_layer()
+    image_id = containerd.pull_image(reference, True, "team")
+    assert containerd.run_container(containerd.run_pod("team"), image_id,
+                                    HASH_PACKED) == PACKED_OUTPUT
+    containerd.remove_pods()
+    images.restore_layer()
+    wait_until(lambda: get_index_count(cluster.rack, "confirmed") == 1, TIMEOUT_S)
+    name = uuid.uuid4().hex[:16]
+    containerd.run_ctr("containers", "create", "--snapshotter", "rackpool", reference, name,
+                       "sh", "-c", "echo start >>/history; cat /history")
+    start = ["tasks", "start", "--fifo-dir", str(containerd.directory / "fifo"), name]
+    assert containerd.run_ctr(*start) == "start\n"
+    restart_rack(cluster, images, containerd)
+    assert containerd.run_ctr(*start) == "start\nstart\n"
 
 
 def test_image_volume_waits_for_the_verification(cluster, images):

@@ -197,6 +197,23 @@ def test_tag_keeps_its_last_digest_only_with_the_setting(start_rack, registry):
     assert output == f"{tag} {digest.partition('@')[2]}\n"
 
 
+@pytest.mark.parametrize("has_moved", [True, False])
+def test_tag_names_no_digest_that_a_cut_off_node_has_seen_replaced(start_rack, registry, has_moved):
+    rack = start_rack("outage_uses_last_tag = true\n")
+    tag = registry.push_image("app", "1", [{"file": b"1"}])[0]
+    rack.run_command("pull", tag)
+    rack.inject_fault("cut", 1)
+    wait_until(lambda: rack.get_metrics(1)["rackpool_node_degraded"] == 1)
+    if has_moved:
+        registry.push_image("app", "1", [{"file": b"2"}])
+    rack.run_command("pull", tag, node=1)
+    registry.status = 503
+    rack.inject_fault("restart", 1)
+    rack.inject_fault("heal", 1)
+    wait_until(lambda: rack.get_metrics(1)["rackpool_node_degraded"] == 0)
+    assert [try_pull(rack, tag, node=node) for node in (1, 0)] == [int(has_moved)] * 2
+
+
 @pytest.mark.parametrize("period_s", [0, 1])
 def test_pulls_during_the_outage_do_not_extend_the_grace_period(start_rack, registry, period_s):
     rack = start_rack(f'outage_grace_period = "{period_s}s"\n', nodes=1)

@@ -114,7 +114,9 @@ Status Chain::read(const ImageRange& range, TimePoint arrival_time,
   for (std::size_t index = 0; index < plan.slices.size(); ++index) {
     if (is_page_hit(plan.lookups[index])) continue;
     const PageSlice& slice = plan.slices[index];
-    const Digest& diff_id = state_->get_layers()[slice.layer_index].diff_id;
+    // A provisional layer that gets here is confirmed, and so has the sources of the real one.
+    const ImageLayer& layer = state_->get_layers()[slice.layer_index];
+    const Digest diff_id = layer.claimed_diff_id.value_or(layer.diff_id);
     const auto list_tenants = [&] {
       if (is_needed && !is_needed()) return std::vector<std::string>();
       return list_layer_holders(context.catalog, diff_id, get_tenant());

@@ -64,16 +64,44 @@ void Authorizer::record_creation(const LowerLayers& layers) {
 
 RpcResult<Authorizer::Trees> Authorizer::authorize_mount(const grpc::ServerContext& context,
                                                          const Snapshot& snapshot) {
-  const Request request{{&context}, snapshot.lower_layers, get_mounted_tree(snapshot.record)};
+  const Request request{{&context}, snapshot.lower_layers, snapshot.record};
   RACKPOOL_ASSIGN(trees, select_trees(request, snapshot.record.info().name()));
   const std::optional<mount::TreeKey>& mounted_tree = request.mounted_tree;
   if (mounted_tree && mounted_tree->chain_id != get_pool_chain_id(request.layers) &&
       (trees.empty() || trees.front() != *mounted_tree)) {
     const ImagePuller::RunningPull wait(puller_, "", request.caller);
-    RACKPOOL_TRY(to_rpc_result(store_.wait_until_verified(
-        mounted_tree->tenant, mounted_tree->chain_id, wait.get_stop_token())));
+    const Status status = store_.wait_until_verified(mounted_tree->tenant, mounted_tree->chain_id,
+                                                     wait.get_stop_token());
+    // The writable layer outlasts the tree's record, which `down` deletes with its verdict. The
+    // verdict matters only if CRI may have read the tree of a tenant other than the container's.
+    const bool needs_verdict =
+        is_cri_container_key(snapshot.record.info().name()) &&
+        std::ranges::count(trees, mounted_tree->tenant, &mount::TreeKey::tenant) == 0;
+    if (needs_verdict || !has_error(status, ErrorCode::not_found))
+      RACKPOOL_TRY(to_rpc_result(status));
   }
   return std::move(trees);
+}
+
+Record::Tree Authorizer::describe_tree(const grpc::ServerContext& context, const Snapshot& snapshot,
+                                       const mount::TreeKey& tree) {
+  Record::Tree description = snapshot.record.mounted_tree();
+  description.set_chain_id(encode_digest(tree.chain_id));
+  if (description.tenant() == tree.tenant) return description;
+  description.set_tenant(tree.tenant);
+  description.clear_removed_manifests();
+  const std::string& key = snapshot.record.info().name();
+  if (!options_.tenant_from_namespace || !parse_cri_key(key) || is_unpack_key(key))
+    return description;
+  const registry::Digest chain_id = get_top_chain_id(snapshot.lower_layers);
+  for (const auto& records : {store_.find_unverified_images(chain_id, image::Owner::snapshotter),
+                              store_.find_leased_images(chain_id, image::Owner::snapshotter)}) {
+    for (const image::RecordPointer& record : records) {
+      if (record->tenant == tree.tenant && is_image_removed({&context}, *record).value_or(true))
+        description.add_removed_manifests(encode_digest(record->manifest_digest));
+    }
+  }
+  return description;
 }
 
 RpcResult<Authorizer::Trees> Authorizer::select_trees(const Request& request,
@@ -92,7 +120,7 @@ RpcResult<Authorizer::Trees> Authorizer::select_trees(const Request& request,
     }
     RACKPOOL_TRY(containerd_.check_is_snapshot_client(context, *client_key));
   }
-  return list_holders(request, request.get_mounted_tenant(), is_cri_container_key(key));
+  return list_holders(request, request.snapshot.mounted_tree().tenant(), is_cri_container_key(key));
 }
 
 RpcResult<Authorizer::Trees> Authorizer::authorize_container(const Request& request,
@@ -103,8 +131,8 @@ RpcResult<Authorizer::Trees> Authorizer::authorize_container(const Request& requ
     // which must not depend on the credentials of a namespace that has pulled the same layers.
     if (container.kind == Container::Kind::sandbox && request.layers.pool_record) {
       const Tenant tenant = puller_.get_tenant();
-      RACKPOOL_ASSIGN(is_held, has_authorization(caller, tenant, get_pool_chain_id(request.layers),
-                                                 std::nullopt, request.get_mounted_tenant()));
+      RACKPOOL_ASSIGN(is_held, has_authorization(request, tenant, get_pool_chain_id(request.layers),
+                                                 std::nullopt));
       if (!is_held) std::ignore = pull_without_secret(caller, tenant, container.image);
     }
     return list_holders(request, options_.tenant);
@@ -155,14 +183,12 @@ RpcResult<Authorizer::Trees> Authorizer::find_authorized_trees(const Request& re
   }
   const auto is_other_image = [&](const image::RecordPointer& record) {
     return record->tenant != tenant.name || (image_id && record->config_digest != image_id) ||
-           (tenant.name != request.get_mounted_tenant() &&
-            is_image_removed(request.caller, *record).value_or(true));
+           has_authorization_ended(request, *record).value_or(true);
   };
   for (std::optional<ImagePuller::RunningPull> wait;;) {
     auto records = store_.find_unverified_images(chain_id, image::Owner::snapshotter);
     std::erase_if(records, is_other_image);
-    RACKPOOL_ASSIGN(is_authorized, has_authorization(request.caller, tenant, chain_id, image_id,
-                                                     request.get_mounted_tenant()));
+    RACKPOOL_ASSIGN(is_authorized, has_authorization(request, tenant, chain_id, image_id));
     Trees trees;
     for (const image::RecordPointer& record : records) {
       const auto tree = find_provisional_tree(*record, request.layers, request.mounted_tree);
@@ -246,22 +272,30 @@ RpcResult<bool> Authorizer::is_image_removed(const Caller& caller,
   return puller_.is_image_removed(record, creation_time);
 }
 
+RpcResult<bool> Authorizer::has_authorization_ended(const Request& request,
+                                                    const image::ImageRecord& record) {
+  const Record::Tree& tree = request.snapshot.mounted_tree();
+  if (tree.tenant() == record.tenant &&
+      std::ranges::count(tree.removed_manifests(), encode_digest(record.manifest_digest)) == 0) {
+    return false;
+  }
+  return is_image_removed(request.caller, record);
+}
+
 RpcResult<bool> Authorizer::has_authorization(
-    const Caller& caller, const Tenant& tenant, const registry::Digest& chain_id,
-    const std::optional<registry::ContentDigest>& image_id, const std::string& mounted_tenant) {
+    const Request& request, const Tenant& tenant, const registry::Digest& chain_id,
+    const std::optional<registry::ContentDigest>& image_id) {
   for (const auto& record : store_.find_leased_images(chain_id, image::Owner::snapshotter)) {
     if (record->tenant != tenant.name || !record->find_chain(chain_id)) continue;
-    if (tenant.name != mounted_tenant) {
-      RACKPOOL_ASSIGN(is_removed, is_image_removed(caller, *record));
-      if (is_removed) continue;
-    }
+    RACKPOOL_ASSIGN(has_ended, has_authorization_ended(request, *record));
+    if (has_ended) continue;
     if (!image_id) return true;
     if (image::get_chain_id(record->layers) != chain_id) continue;
     if (record->config_digest == image_id) return true;
     if (record->config_digest) continue;
     // A migrated record has only the digest of its manifest.
-    RACKPOOL_ASSIGN(manifest,
-                    containerd_.find_manifest(*caller.context, record->manifest_digest, image_id));
+    RACKPOOL_ASSIGN(manifest, containerd_.find_manifest(*request.caller.context,
+                                                        record->manifest_digest, image_id));
     if (manifest) return true;
   }
   return false;

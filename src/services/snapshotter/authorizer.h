@@ -46,18 +46,18 @@ class Authorizer {
   // For Mounts.
   [[nodiscard]] RpcResult<Trees> authorize_mount(const grpc::ServerContext& context,
                                                  const Snapshot& snapshot);
+  // Returns what `snapshot` stores when it gets `tree`.
+  [[nodiscard]] Record::Tree describe_tree(const grpc::ServerContext& context,
+                                           const Snapshot& snapshot, const mount::TreeKey& tree);
 
  private:
   // What a call asks for.
   struct Request {
     Caller caller;
     const LowerLayers& layers;
-    // Of the snapshot. Its tenant keeps its access to that snapshot after the image's removal.
-    std::optional<mount::TreeKey> mounted_tree;
-
-    [[nodiscard]] std::string get_mounted_tenant() const {
-      return mounted_tree ? mounted_tree->tenant : "";
-    }
+    // Empty for a snapshot that does not exist yet.
+    Record snapshot;
+    std::optional<mount::TreeKey> mounted_tree = get_mounted_tree(snapshot);
   };
 
   RpcResult<Trees> select_trees(const Request& request, const std::string& key);
@@ -78,12 +78,14 @@ class Authorizer {
                                         std::optional<ImagePuller::RunningPull>& wait);
   // Whether containerd has removed the image since the pull of `record`.
   RpcResult<bool> is_image_removed(const Caller& caller, const image::ImageRecord& record);
+  // Whether `record` no longer authorises the request. A snapshot that had its tenant's tree before
+  // the image's removal keeps its access.
+  RpcResult<bool> has_authorization_ended(const Request& request, const image::ImageRecord& record);
   // Whether `tenant` has an authorisation with the chain `chain_id`. With `image_id`, that must be
   // its top chain, and `image_id` its configuration.
-  RpcResult<bool> has_authorization(const Caller& caller, const Tenant& tenant,
+  RpcResult<bool> has_authorization(const Request& request, const Tenant& tenant,
                                     const registry::Digest& chain_id,
-                                    const std::optional<registry::ContentDigest>& image_id,
-                                    const std::string& mounted_tenant);
+                                    const std::optional<registry::ContentDigest>& image_id);
   // Pulls `image` by its names until one succeeds, starting with the repository of
   // `specified_image`. Returns that pull, or null.
   RpcResult<std::shared_ptr<const Pull>> pull_without_secret(

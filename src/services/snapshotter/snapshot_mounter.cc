@@ -60,6 +60,7 @@ api::MountList build_mounts(api::Kind kind, const fs::path& files_path, const fs
 
 RpcResult<mount::TreeKey> SnapshotMounter::select_tree(const Record& record,
                                                        std::span<const mount::TreeKey> trees,
+                                                       const TreeDescriber& describe_tree,
                                                        const std::stop_token& stop_token) {
   std::optional<Error> first_error;
   for (const mount::TreeKey& tree : trees) {
@@ -68,7 +69,8 @@ RpcResult<mount::TreeKey> SnapshotMounter::select_tree(const Record& record,
     // of mounts and tables have space.
     auto mounts = mount_server_.attach(tree, image::Owner::tag, stop_token);
     if (mounts) {
-      RACKPOOL_TRY(snapshots_.set_mounted_tree(record.info().name(), tree, /*marker_time_ns=*/0));
+      RACKPOOL_TRY(snapshots_.set_mounted_tree(record.info().name(), describe_tree(tree),
+                                               /*marker_time_ns=*/0));
       return tree;
     }
     if (!first_error) first_error = std::move(mounts.error());
@@ -89,7 +91,9 @@ RpcResult<std::vector<fs::path>> SnapshotMounter::mount_tree(const Record& recor
     mount_server_.begin_start(
         tree, is_first_mount ? snapshots_.get_directory().get_work_path(record.id()) : "");
   } else if (record.info().kind() == api::ACTIVE && is_first_mount) {
-    RACKPOOL_TRY(snapshots_.set_mounted_tree(name, tree, read_marker_time_ns(mounts.layout)));
+    RACKPOOL_ASSIGN(current, snapshots_.get_record(name));
+    RACKPOOL_TRY(snapshots_.set_mounted_tree(name, current.mounted_tree(),
+                                             read_marker_time_ns(mounts.layout)));
   }
   std::vector<fs::path> paths;
   paths.reserve(mounts.lower_names.size());
@@ -100,6 +104,7 @@ RpcResult<std::vector<fs::path>> SnapshotMounter::mount_tree(const Record& recor
 
 RpcResult<api::MountList> SnapshotMounter::mount_snapshot(const Snapshot& snapshot,
                                                           std::span<const mount::TreeKey> trees,
+                                                          const TreeDescriber& describe_tree,
                                                           const std::stop_token& stop_token) {
   const auto& [record, lower_layers] = snapshot;
   const DataDirectory& directory = snapshots_.get_directory();
@@ -111,7 +116,7 @@ RpcResult<api::MountList> SnapshotMounter::mount_snapshot(const Snapshot& snapsh
   const bool has_pool_layers = lower_layers.pool_record.has_value();
   std::string tenant = trees.empty() ? "" : trees.front().tenant;
   if (lower_layers.pool_record) {
-    RACKPOOL_ASSIGN(tree, select_tree(record, trees, stop_token));
+    RACKPOOL_ASSIGN(tree, select_tree(record, trees, describe_tree, stop_token));
     RACKPOOL_ASSIGN(pool_paths, mount_tree(record, tree));
     tenant = tree.tenant;
     lower_paths.insert(lower_paths.end(), pool_paths.begin(), pool_paths.end());

@@ -48,7 +48,10 @@ RpcResult<api::MountList> SnapshotService::create_snapshot(const Context& contex
   auto mounts = snapshots_.get_snapshot(request.key()).and_then([&](const Snapshot& snapshot) {
     // A rebuild of lost tables downloads layers, as a pull does.
     const ImagePuller::RunningPull pull(puller_, "", {&context, /*holds_snapshot_lock=*/true});
-    return mounter_.mount_snapshot(snapshot, trees, pull.get_stop_token());
+    return mounter_.mount_snapshot(snapshot, trees,
+                                   std::bind_front(&Authorizer::describe_tree, &authorizer_,
+                                                   std::cref(context), std::cref(snapshot)),
+                                   pull.get_stop_token());
   });
   // If the removal fails too, containerd's garbage collection repeats it.
   if (!mounts) std::ignore = snapshots_.remove_snapshot(request.key());
@@ -110,7 +113,9 @@ RpcResult<api::MountList> SnapshotService::get_mounts(const Context& context,
   if (snapshot.record.info().kind() == api::COMMITTED)
     return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + key + " is committed");
   RACKPOOL_ASSIGN(trees, authorizer_.authorize_mount(context, snapshot));
-  return mounter_.mount_snapshot(snapshot, trees);
+  return mounter_.mount_snapshot(snapshot, trees,
+                                 std::bind_front(&Authorizer::describe_tree, &authorizer_,
+                                                 std::cref(context), std::cref(snapshot)));
 }
 
 grpc::Status SnapshotService::Mounts(Context* context, const api::KeyRequest* request,

@@ -114,15 +114,14 @@ RpcResult<void> SnapshotStore::create_pool_snapshot(const api::CreateRequest& re
 }
 
 // It needs no synchronisation, because no mount survives a power loss either.
-RpcResult<void> SnapshotStore::set_mounted_tree(const std::string& name, const mount::TreeKey& tree,
+RpcResult<void> SnapshotStore::set_mounted_tree(const std::string& name, const Record::Tree& tree,
                                                 std::int64_t marker_time_ns) {
   const std::lock_guard lock(mutex_);
   RACKPOOL_ASSIGN(current, find_record(name));
-  const std::optional<mount::TreeKey> old_tree = get_mounted_tree(*current);
-  if (old_tree && old_tree != tree) RACKPOOL_TRY(release_tree(*old_tree, name));
   Record record = *current;
-  record.mutable_mounted_tree()->set_tenant(tree.tenant);
-  record.mutable_mounted_tree()->set_chain_id(encode_digest(tree.chain_id));
+  *record.mutable_mounted_tree() = tree;
+  const std::optional<mount::TreeKey> old_tree = get_mounted_tree(*current);
+  if (old_tree && old_tree != get_mounted_tree(record)) RACKPOOL_TRY(release_tree(*old_tree, name));
   record.set_marker_time_ns(marker_time_ns);
   return store_record(std::move(record));
 }

@@ -69,8 +69,7 @@ class SnapshotStore {
   [[nodiscard]] RpcResult<void> create_pool_snapshot(const api::CreateRequest& request,
                                                      const registry::Digest& chain_id);
   // Releases the snapshot's previous tree. The caller attaches `tree` afterwards.
-  [[nodiscard]] RpcResult<void> set_mounted_tree(const std::string& name,
-                                                 const mount::TreeKey& tree,
+  [[nodiscard]] RpcResult<void> set_mounted_tree(const std::string& name, const Record::Tree& tree,
                                                  std::int64_t marker_time_ns);
   // Restores invariant 3 after an attach that may have overlapped the snapshot's removal.
   [[nodiscard]] RpcResult<void> release_unused_tree(const mount::TreeKey& tree);

@@ -58,7 +58,11 @@ std::vector<Digest> list_index_digests(const ImageRecord& record) {
   }
   for (const ImageLayer& layer : record.layers) {
     digests.insert(digests.end(), {layer.diff_id, layer.chain_id});
-    if (!layer.claimed_diff_id) digests.push_back(hash_blob(record, layer));
+    if (!layer.claimed_diff_id) {
+      digests.push_back(hash_blob(record, layer));
+    } else if (!layer.is_unverified) {
+      digests.push_back(*layer.claimed_diff_id);
+    }
   }
   if (!record.is_provisional()) return digests;
   for (const ImageLayer& layer : record.list_claimed_layers())
@@ -231,6 +235,12 @@ Status Catalog::add_retired_record(ImageRecord record) {
     record.manifest_digest = hash_text("retired " + get_chain_id(record.layers).to_hex());
     record.sequence = allocate_sequence();
   }
+  // An earlier fill of the same index may have confirmed the chain.
+  if (const auto entry = records_.find(make_record_key(record.make_lease_key()));
+      entry != records_.end() && entry->second && !entry->second->has_unverified_layer() &&
+      record.has_unverified_layer()) {
+    return {};
+  }
   Transaction transaction;
   transaction.update_record(record);
   RACKPOOL_TRY(commit_transaction(std::move(transaction)));
@@ -364,22 +374,29 @@ bool Catalog::delete_unleased_records() {
   return has_deleted;
 }
 
+bool Catalog::is_chain_leased(std::string_view tenant, const Digest& chain_id) const {
+  const auto is_leased_tree = [&](const RecordPointer& record) {
+    return !record->has_unverified_layer() && record->get_claimed_chain_id() == chain_id &&
+           leases_.has_chain_lease(tenant, get_chain_id(record->layers));
+  };
+  return leases_.has_chain_lease(tenant, chain_id) ||
+         std::ranges::any_of(search_index(tenant, hash_claim(chain_id)), is_leased_tree);
+}
+
 // The image's own chain needs one record from each repository. A chain of its lower layers needs
 // the record only if it has no other.
 bool Catalog::is_needed_by_chain(const ImageRecord& record) const {
-  const auto is_chain_leased = [&](const Digest& chain_id) {
-    return leases_.has_chain_lease(record.tenant, chain_id);
-  };
   const Digest chain_id = get_chain_id(record.layers);
   const auto is_replacement = [&](const RecordPointer& other) {
     return other->sequence > record.sequence && get_chain_id(other->layers) == chain_id &&
-           other->reference.repository == record.reference.repository;
+           other->reference.repository == record.reference.repository &&
+           (record.has_unverified_layer() || !other->has_unverified_layer());
   };
-  return (is_chain_leased(chain_id) &&
+  return (is_chain_leased(record.tenant, chain_id) &&
           std::ranges::none_of(search_index(record.tenant, chain_id), is_replacement)) ||
          std::ranges::any_of(record.layers, [&](const ImageLayer& layer) {
            const auto has_chain = [&](auto& other) { return !!other->find_chain(layer.chain_id); };
-           return is_chain_leased(layer.chain_id) &&
+           return leases_.has_chain_lease(record.tenant, layer.chain_id) &&
                   std::ranges::count_if(search_index(record.tenant, layer.chain_id), has_chain) ==
                       1;
          });

@@ -71,7 +71,7 @@ class Catalog {
   // As `find_records`, for all tenants.
   [[nodiscard]] std::vector<RecordPointer> find_layer_records(const Digest& digest) const;
   // Returns the provisional records of all tenants whose images claim the chain `chain_id`, latest
-  // first. No other lookup finds a provisional layer by the diffID that it claims.
+  // first. No other lookup finds an unverified layer by the diffID that it claims.
   [[nodiscard]] std::vector<RecordPointer> find_provisional_records(const Digest& chain_id) const;
   [[nodiscard]] std::vector<RecordPointer> list_unverified_records() const;
   // Returns the tenant's records of the repository of `record`, as `find_records` does.
@@ -127,6 +127,8 @@ class Catalog {
   void record_use(const ImageRecord& record);
   // Replaces a record in memory only. Null removes it.
   void set_record(const RecordKey& key, const RecordPointer& record);
+  // Whether the tenant has a lease on the chain, or on a confirmed provisional tree of it.
+  [[nodiscard]] bool is_chain_leased(std::string_view tenant, const Digest& chain_id) const;
   [[nodiscard]] bool is_needed_by_chain(const ImageRecord& record) const;
 
   const std::filesystem::path directory_;

@@ -35,6 +35,12 @@ struct Context {
     return status;
   }
 
+  // As above, for a blob of a start index. Its absence says nothing about the access to the image.
+  Status report_index_blob_status(const ImageRecord& record, Status status) const {
+    if (has_error(status, ErrorCode::access_denied)) record_denial(record);
+    return status;
+  }
+
   // Returns `sink`, which must outlive the result, with its bytes counted for the tenant of
   // `record`.
   [[nodiscard]] registry::BlobSink count_registry_bytes(const ImageRecord& record,

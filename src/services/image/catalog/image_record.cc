@@ -113,6 +113,8 @@ std::string encode_record(const ImageRecord& record) {
   if (record.config_digest) document["config_digest"] = record.config_digest->to_string();
   if (record.start_index_digest) {
     document["start_index_digest"] = record.start_index_digest->to_string();
+    document["start_index_statement"] = record.start_index_statement;
+    document["start_index_signature"] = record.start_index_signature;
     document["is_retired"] = record.is_retired;
   }
   if (const auto& retained = record.retained_credentials) {
@@ -152,6 +154,8 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
   }
   if (document.contains("start_index_digest"))
     record.start_index_digest = get_digest(document.at("start_index_digest"));
+  record.start_index_statement = document.value("start_index_statement", "");
+  record.start_index_signature = document.value("start_index_signature", "");
   record.is_retired = document.value("is_retired", false);
   record.last_use_time += std::chrono::seconds(document.value("last_use_time_s", std::int64_t{0}));
   document.at("sequence").get_to(record.sequence);

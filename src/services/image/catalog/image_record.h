@@ -34,6 +34,10 @@ struct ImageRecord {
   std::optional<registry::ContentDigest> config_digest;
   // Set if a layer is provisional: StartIndexStatement::digest of the index that describes it.
   std::optional<Digest> start_index_digest;
+  // The text and the signature of that statement, so that a restart needs no registry to open the
+  // index. Empty if release 0.3.0 wrote the record.
+  std::string start_index_statement;
+  std::string start_index_signature;
   // Whether the record is provisional and no longer stands for an image, so that only a lease on
   // its chain keeps it. Its `manifest_digest` then merely makes its key unique.
   bool is_retired = false;

@@ -47,15 +47,21 @@ bool is_denial(const Status& status) {
   return has_error(status, ErrorCode::access_denied) || has_error(status, ErrorCode::not_found);
 }
 
-// Whether a pull would refuse the image with `status`, whatever its credentials are.
-bool is_invalid_image(const Status& status) {
-  return has_error(status, ErrorCode::corrupt) || has_error(status, ErrorCode::invalid_argument);
+// The kinds of the pages that record a verdict. kInvalidMark says that the image's layers cannot be
+// loaded. After a mere mismatch of the tables, the pool has the layers, and each node compares them
+// itself, which keeps its tenant's records.
+constexpr std::string_view kInvalidMark = "invalid";
+constexpr std::string_view kRejectedMark = "rejected";
+
+bool has_mark(Context& context, std::string_view kind, const ImageRecord& record,
+              const Digest& index_digest) {
+  const std::string name = make_index_name(kind, record, index_digest);
+  return context.pool.probe_page(make_shared_key(name), 0, {}).value_or(false);
 }
 
-// Names the page which records that the registry's layers of the image cannot be loaded. After a
-// mere mismatch of the tables, the pool has the layers, and each node compares them itself.
-std::string make_invalid_image_name(const ImageRecord& record) {
-  return make_index_name("invalid", record, get_checked(record.start_index_digest));
+Result<bool> insert_mark(Context& context, std::string_view kind, const ImageRecord& record) {
+  const std::string name = make_index_name(kind, record, get_checked(record.start_index_digest));
+  return context.pool.insert_page(make_shared_key(name), to_bytes("1"));
 }
 
 }  // namespace
@@ -91,8 +97,8 @@ Status fill_layers(Context& context, const ImageRecord& record, PageFetcher& fet
 }
 
 bool is_index_rejected(Context& context, const ImageRecord& record, const Digest& index_digest) {
-  const std::string name = make_index_name("rejected", record, index_digest);
-  return context.pool.probe_page(make_shared_key(name), 0, {}).value_or(false);
+  return has_mark(context, kRejectedMark, record, index_digest) ||
+         has_mark(context, kInvalidMark, record, index_digest);
 }
 
 Fill::Fill(Context& context, OutageGrants& grants, PageBuffer& page_buffer,
@@ -145,21 +151,24 @@ std::uint64_t Fill::get_missing_bytes() const {
 
 void Fill::run_fill() {
   const std::stop_token stop_token = stop_source_.get_token();
-  Status status;
   for (std::uint64_t failure_count = 0;
        verdict_ == Verdict::pending && !stop_token.stop_requested();) {
-    // The first such error may come from a damaged spool, so the next attempt has none.
-    const bool was_invalid = is_invalid_image(status);
     const TimePoint attempt_time = clock_.get_time();
-    status = catch_exceptions([&] {
-      const auto fetcher = was_invalid ? nullptr : prepare_fetcher();
-      return load_layers(fetcher.get()).and_then(std::bind_front(&Fill::compare_layers, this));
+    bool is_invalid = false;
+    const Status status = catch_exceptions([&] {
+      credentials_hash_ = find_current_source(context_.catalog, record_, 0).hash_credentials();
+      // A damaged spool or an error page looks like an invalid layer. So the attempt after such an
+      // error has no spool, and blames the image only for blobs that match their digests.
+      const auto fetcher = is_image_suspect_ ? nullptr : prepare_fetcher();
+      const auto layers = load_layers(fetcher.get());
+      is_invalid = is_invalid_image(layers.map([](auto&) {}));
+      return layers.and_then(std::bind_front(&Fill::compare_layers, this));
     });
     std::ignore = catch_exceptions([&] { record_if_denied(status); });
     if (status || stop_token.stop_requested()) break;
-    if (was_invalid && is_invalid_image(status)) {
-      std::ignore = context_.pool.insert_page(make_shared_key(make_invalid_image_name(*record_)),
-                                              to_bytes("1"));
+    // A pool that has lost memory fails with `corrupt` too, and then also refuses the mark.
+    if (std::exchange(is_image_suspect_, is_invalid) && is_invalid &&
+        !has_error(insert_mark(context_, kInvalidMark, *record_), ErrorCode::corrupt)) {
       reject_index(status.error().describe());
       break;
     }
@@ -169,7 +178,9 @@ void Fill::run_fill() {
                    status.error().describe());
     }
     // An attempt that fails at its end has downloaded the whole image.
-    const Duration download_duration = std::max(progress_time_.load(), attempt_time) - attempt_time;
+    // Its progress is lost, and no longer extends the timeout of reads.
+    const Duration download_duration =
+        std::max(progress_time_.exchange(TimePoint::min()), attempt_time) - attempt_time;
     const Duration delay =
         get_retry_delay(failure_count, status) +
         download_duration * std::min<std::int64_t>(failure_count - 1, kMaxDownloadDelayFactor);
@@ -179,7 +190,7 @@ void Fill::run_fill() {
                       [&] { return status_.has_value(); });
   }
   if (verdict_ == Verdict::pending && is_rejected_elsewhere_)
-    reject_index("another node has found that a layer of the image is invalid");
+    reject_index("another node has found that the layers differ from the index or the image");
   if (verdict_ == Verdict::confirmed) {
     end_phase("verification");
     spdlog::info("filled and verified {} for tenant {:?} ({})", record_->reference.to_string(),
@@ -204,8 +215,14 @@ void Fill::end_phase(std::string_view name) {
 
 void Fill::poll_rejection() {
   if (verdict_ != Verdict::pending) return;
-  const std::string name = make_invalid_image_name(*record_);
-  if (!context_.pool.probe_page(make_shared_key(name), 0, {}).value_or(false)) return;
+  std::unique_lock lock(mutex_);
+  const bool is_failing = !status_;
+  lock.unlock();
+  const Digest& index_digest = get_checked(record_->start_index_digest);
+  if (is_failing ? !is_index_rejected(context_, *record_, index_digest)
+                 : !has_mark(context_, kInvalidMark, *record_, index_digest)) {
+    return;
+  }
   is_rejected_elsewhere_ = true;
   request_stop();
 }
@@ -216,6 +233,12 @@ void Fill::retry_now() {
   status_ = {};
   for (auto& [group, fetch] : fetches_) fetch.retry_time = {};
   retry_requested_.notify_all();
+}
+
+void Fill::retry_with_new_credentials() {
+  if (const std::lock_guard lock(mutex_); !is_denial(status_)) return;
+  const std::size_t hash = find_current_source(context_.catalog, record_, 0).hash_credentials();
+  if (credentials_hash_.exchange(hash) != hash) retry_now();
 }
 
 // Also reuses the tenant's earlier pages and loads the pack. Both are cheap to repeat.
@@ -348,6 +371,7 @@ Result<std::vector<ImageLayer>> Fill::provide_layers(PageFetcher::Spools& spools
   const auto attempt = [&](const registry::Keychain& keychain) {
     claimed_record_.keychain = keychain;
     LayerProvider provider(context_, claimed_record_, control.stop_token, /*is_for_start=*/true);
+    if (is_image_suspect_) provider.treat_wrong_bytes_as_outage();
     for (const auto& [layer_index, spool] : spools) {
       provider.add_blob_copy(record_->layers[layer_index].blob.digest,
                              std::bind_front(&BlobSpool::stream_blob, &spool));
@@ -390,8 +414,7 @@ void Fill::reject_index(const std::string& cause) {
   const std::string message = concatenate("the start index ", index_digest.to_string(), " of ",
                                           record_->reference.to_string(), " is rejected: ", cause);
   spdlog::error("killing the containers of tenant {:?}, because {:?}", record_->tenant, message);
-  std::ignore = context_.pool.insert_page(
-      make_shared_key(make_index_name("rejected", *record_, index_digest)), to_bytes("1"));
+  std::ignore = insert_mark(context_, kRejectedMark, *record_);
   ++context_.rejected_index_count;
   const std::lock_guard lock(mutex_);
   status_ = make_error(ErrorCode::corrupt, message);
@@ -434,6 +457,7 @@ Result<bool> Fill::read_page(const PageSlice& slice, TimePoint arrival_time,
                              const std::function<bool()>& is_needed) {
   const std::stop_token stop_token = context_.stop_source.get_token();
   const PageId page{slice.layer_index, slice.page_index};
+  retry_with_new_credentials();
   PauseHistory pauses;
   pauses.skip_idle_period(clock_.get_time());
   for (const TimePoint start_time = std::chrono::steady_clock::now();;
@@ -502,8 +526,11 @@ Status Fill::advance_fetch(const std::shared_ptr<PageFetcher>& fetcher, PageId p
     return status;
   };
   // At the thread limit, the read tries again at its next poll.
-  if (catch_exceptions([&] { fetch.result = std::async(std::launch::async, fetch_group); }))
+  if (catch_exceptions([&] { fetch.result = std::async(std::launch::async, fetch_group); })) {
     ++running_fetch_count_;
+    // The registry may accept this request.
+    if (is_denial(fetch.status)) fetch.status = {};
+  }
   return fetch.status;
 }
 

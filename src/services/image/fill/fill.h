@@ -50,7 +50,7 @@ class Fill {
   void run_fill();
   void request_stop() { stop_source_.request_stop(); }
   // Makes `run_fill` reject the index without further downloads if another node has found that the
-  // image itself is invalid. Call it periodically.
+  // image itself is invalid, or has rejected the index while this fill fails. Call it periodically.
   void poll_rejection();
   // Ends the delays after failures, because the tenant may have other credentials.
   void retry_now();
@@ -86,6 +86,8 @@ class Fill {
   [[nodiscard]] Result<std::vector<ImageLayer>> load_layers(PageFetcher* fetcher);
   [[nodiscard]] Result<std::vector<ImageLayer>> provide_layers(PageFetcher::Spools& spools,
                                                                const FetchControl& control);
+  // Calls `retry_now` if the fill was denied, and the tenant's credentials have changed since.
+  void retry_with_new_credentials();
   // Sets the verdict, unless it fails.
   [[nodiscard]] Status compare_layers(const std::vector<ImageLayer>& verified_layers);
   void reject_index(const std::string& cause);
@@ -114,11 +116,15 @@ class Fill {
   std::atomic<bool> is_resolved_{false};
   // Set by `poll_rejection`, before it requests the stop.
   std::atomic<bool> is_rejected_elsewhere_{false};
-  // When any node has last received bytes for the fill.
+  // When any node has last received bytes for the fill's current attempt.
   std::atomic<TimePoint> progress_time_{TimePoint::min()};
   // Reads of the pack's pages wait for the pack until this time, which its progress renews.
   std::atomic<TimePoint> pack_deadline_{TimePoint::min()};
-  // Only `run_fill` uses these four.
+  // LayerSource::hash_credentials at the start of the latest attempt.
+  std::atomic<std::size_t> credentials_hash_{0};
+  // Only `run_fill` uses these five.
+  // Whether the previous attempt has ended as one of an invalid image does.
+  bool is_image_suspect_ = false;
   std::set<std::size_t> rebuilt_layers_;
   std::uint64_t step_failure_count_ = 0;
   TimePoint phase_start_time_ = std::chrono::steady_clock::now();

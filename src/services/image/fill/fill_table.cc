@@ -64,6 +64,8 @@ Result<std::shared_ptr<const void>> FillTable::plan_layers(ImageRecord& record, 
   if (!plan.fill) return result;
   const ImageRecord& planned = *plan.fill->get_record();
   record.start_index_digest = planned.start_index_digest;
+  record.start_index_statement = planned.start_index_statement;
+  record.start_index_signature = planned.start_index_signature;
   for (const ImageLayer& layer : planned.layers) {
     if (layer.is_unverified) record.layers[layer.index] = layer;
   }
@@ -104,6 +106,8 @@ Result<FillTable::Plan> FillTable::plan_start(const ImageRecord& record,
 
   const auto planned = std::make_shared<ImageRecord>(record);
   planned->start_index_digest = image->index.statement.digest;
+  planned->start_index_statement = encode_statement(image->index.statement);
+  planned->start_index_signature = image->index.statement.signature;
   for (const auto& [layer_index, table] : image->tables) {
     const auto layer = make_provisional_layer(*planned, record.layers[layer_index], table.table);
     if (!layer) {

@@ -35,9 +35,7 @@ class IndexOpener {
       : context_(context), request_(request), control_(control) {}
 
   Result<std::shared_ptr<const IndexedImage>> open_image() {
-    const StartIndexSearch search = find_start_index(
-        context_.client, context_.options.signer_keys, record_.reference.repository,
-        record_.keychain, record_.manifest_digest, control_.stop_token, request_.is_excluded);
+    const StartIndexSearch search = find_statement();
     for (const std::string& cause : search.causes) report_ignored_index(context_, record_, cause);
     if (!search.statement) return nullptr;
 
@@ -58,6 +56,19 @@ class IndexOpener {
   }
 
  private:
+  [[nodiscard]] StartIndexSearch find_statement() const {
+    const SignerKeys& keys = context_.options.signer_keys;
+    const registry::Repository& repository = record_.reference.repository;
+    if (record_.start_index_statement.empty()) {
+      return find_start_index(context_.client, keys, repository, record_.keychain,
+                              record_.manifest_digest, control_.stop_token, request_.is_excluded);
+    }
+    auto statement = verify_statement(record_.start_index_statement, record_.start_index_signature,
+                                      keys, repository, record_.manifest_digest);
+    if (!statement) return {.causes = {statement.error().describe()}};
+    return {.statement = std::move(*statement)};
+  }
+
   Status decode_tables(IndexedImage& image) const {
     std::mutex mutex;
     const auto decode_table = [&](std::size_t step) -> Status {
@@ -105,13 +116,11 @@ class IndexOpener {
         report_progress();
         return Status{};
       };
-      registry::EndpointSelection selection;
-      RACKPOOL_TRY(context_.report_blob_status(
-          record_, selection,
-          context_.client.stream_blob(
-              record_.reference.repository, record_.keychain, statement.tables,
-              context_.count_registry_bytes(record_, append_bytes), control_.stop_token,
-              /*retries_mirrors=*/false, &selection)));
+      RACKPOOL_TRY(context_.report_index_blob_status(
+          record_, context_.client.stream_blob(
+                       record_.reference.repository, record_.keychain, statement.tables,
+                       context_.count_registry_bytes(record_, append_bytes), control_.stop_token,
+                       /*retries_mirrors=*/false)));
       PageInserter inserter(context_.pool);
       for (std::size_t index = 0; index < page_names.size(); ++index)
         RACKPOOL_TRY(inserter.add_page(page_names[index], get_page(index)));

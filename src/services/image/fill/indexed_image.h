@@ -32,7 +32,7 @@ struct IndexedImage {
 };
 
 struct IndexRequest {
-  // Has the manifest's layers.
+  // Has the manifest's layers. If it has a statement, the registry is not asked for one.
   const ImageRecord& record;
   std::span<const std::size_t> layer_indexes;
   MemoryBudget& memory_budget;

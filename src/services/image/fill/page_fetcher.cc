@@ -170,12 +170,14 @@ Status PageFetcher::fetch_range(const registry::Descriptor& blob, registry::Byte
   };
   const auto attempt = [&](const registry::Keychain& keychain) {
     registry::EndpointSelection selection;
-    return context_.report_blob_status(
-        *record_, selection,
-        context_.client.stream_blob_range(record_->reference.repository, keychain, blob, range,
-                                          context_.count_registry_bytes(*record_, forward_bytes),
-                                          control.stop_token,
-                                          /*retries_mirrors=*/false, &selection));
+    const Status status = context_.client.stream_blob_range(
+        record_->reference.repository, keychain, blob, range,
+        context_.count_registry_bytes(*record_, forward_bytes), control.stop_token,
+        /*retries_mirrors=*/false, &selection);
+    const bool is_layer = std::ranges::any_of(
+        record_->layers, [&](const ImageLayer& layer) { return layer.blob.digest == blob.digest; });
+    return is_layer ? context_.report_blob_status(*record_, selection, status)
+                    : context_.report_index_blob_status(*record_, status);
   };
   return find_current_source(context_.catalog, record_, image_->tables.begin()->first)
       .try_credentials(context_.client, needs_helper_, attempt, control.stop_token);

@@ -395,6 +395,9 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
     return permits.node_permit.charge_memory(memory.listing_bytes + memory.page_record_bytes +
                                              memory.decoder_window_bytes);
   };
+  bool is_blob_verified = false;
+  std::function<void()> on_verified_blob;
+  if (treats_wrong_bytes_as_outage_) on_verified_blob = [&] { is_blob_verified = true; };
   const auto write_table = [&](registry::EndpointSelection* selection, int descriptor) {
     return load_layer({.blob = layer.blob,
                        .stream_blob = std::bind_front(stream_and_report, selection),
@@ -404,7 +407,8 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
                        .inflate_in_parallel =
                            context_.options.inflate_in_parallel && permits.node_permit.is_shared(),
                        .limits = limits,
-                       .check_memory = check_memory},
+                       .check_memory = check_memory,
+                       .on_verified_blob = on_verified_blob},
                       workers_);
   };
   auto file = registry::run_with_endpoint_fallback([&](registry::EndpointSelection& selection) {
@@ -415,6 +419,9 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
                               : context_.tables.create_table(name, write_file);
   });
   if (!file) RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));
+  if (treats_wrong_bytes_as_outage_ && !is_blob_verified &&
+      is_invalid_image(file.map([](auto&) {})))
+    return make_error(ErrorCode::io_error, file.error().message);
   RACKPOOL_TRY(file);
   RACKPOOL_ASSIGN(opened, OpenLayer::read(*file));
   RACKPOOL_ASSIGN(verified_layer, verify_layer(layer, opened.table));

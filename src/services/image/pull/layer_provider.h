@@ -33,6 +33,11 @@ struct OpenLayer {
                                                                 const ImageLayer& layer,
                                                                 bool may_use_memory = false);
 
+// Whether a pull would refuse an image with `status`, whatever its credentials are.
+[[nodiscard]] inline bool is_invalid_image(const Status& status) {
+  return has_error(status, ErrorCode::corrupt) || has_error(status, ErrorCode::invalid_argument);
+}
+
 struct ProvidedLayers {
   // The record's layers, with their sizes.
   std::vector<ImageLayer> layers;
@@ -63,6 +68,10 @@ class LayerProvider {
   void add_blob_copy(const registry::ContentDigest& digest, BlobCopy copy) {
     blob_copies_[digest] = std::move(copy);
   }
+
+  // Precedes all other calls. A load then fails with `corrupt` or `invalid_argument` only for a
+  // blob that matches its digest, and with `io_error` if the registry has sent anything else.
+  void treat_wrong_bytes_as_outage() { treats_wrong_bytes_as_outage_ = true; }
 
   // Returns the table from disk or from the pool, and loads the layer again if both have lost it.
   // That load calls `on_download`, if it is set, for each piece of the blob. A wait for another
@@ -125,6 +134,7 @@ class LayerProvider {
   const std::uint64_t blob_bytes_ = record_.sum_distinct_blob_bytes();
   const bool is_for_start_;
   const bool retries_mirrors_;
+  bool treats_wrong_bytes_as_outage_ = false;
   const LayerProofs proofs_{
       context_.pool, record_,
       context_.client.describe_endpoints(record_.reference.repository.registry)};

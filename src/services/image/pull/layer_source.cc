@@ -12,7 +12,10 @@ namespace {
 // Returns the tenant's sources of `layer`, with that of `record` first.
 std::vector<LayerSource> list_record_sources(const Catalog& catalog, const ImageRecord& record,
                                              const ImageLayer& layer) {
-  std::vector<LayerSource> sources = list_layer_sources(catalog, record.tenant, layer.diff_id);
+  std::vector<LayerSource> sources;
+  if (!layer.is_unverified)
+    sources =
+        list_layer_sources(catalog, record.tenant, layer.claimed_diff_id.value_or(layer.diff_id));
   const auto copy = std::make_shared<const ImageRecord>(record);
   LayerSource own{copy, &copy->layers.at(layer.index), catalog.find_latest_of_registry(record)};
   // The catalog lacks the record of a running pull, and may have replaced that of an open chain.
@@ -144,8 +147,10 @@ std::vector<LayerSource> list_layer_sources(const Catalog& catalog, std::string_
                                             const Digest& diff_id) {
   std::map<std::tuple<registry::Repository, registry::ContentDigest>, LayerSource> sources_by_blob;
   for (const RecordPointer& record : catalog.find_records(tenant, diff_id)) {
-    const auto layer = std::ranges::find(record->layers, diff_id, &ImageLayer::diff_id);
-    if (layer == record->layers.end() || layer->is_unverified) continue;
+    const auto layer = std::ranges::find_if(record->layers, [&](const ImageLayer& other) {
+      return !other.is_unverified && other.claimed_diff_id.value_or(other.diff_id) == diff_id;
+    });
+    if (layer == record->layers.end()) continue;
     const auto [entry, is_new] = sources_by_blob.try_emplace(
         {record->reference.repository, layer->blob.digest}, LayerSource{record, &*layer});
     if (record->retained_credentials)

@@ -90,31 +90,36 @@ class OutageGrants::RepositoryPages {
                                                                        : read_state("").generation;
   }
 
-  void write_grants(const registry::ResolvedImage& image, Grant grant, Duration refresh_interval,
-                    const State& state) const {
+  // `state` is from before the request. Returns whether the reference's grant is up to date.
+  [[nodiscard]] bool write_grants(const registry::ResolvedImage& image, Grant grant,
+                                  Duration refresh_interval, const State& state) const {
     const std::string root_digest = image.resolved_digest.to_string();
     root_digest.copy(grant.root_digest.data(), grant.root_digest.size());
     const auto is_recent = [&](const std::optional<Grant>& stored) {
       if (!stored || stored->generation != grant.generation ||
           stored->time > grant.time + kMaxClockSkew)
         return false;
-      return stored->time >
-             grant.time -
-                 (stored->root_digest == grant.root_digest ? refresh_interval : Duration{});
+      if (stored->root_digest == grant.root_digest)
+        return stored->time > grant.time - refresh_interval;
+      // A grant that preceded the request is older, whatever its host's clock says.
+      return stored->time > grant.time && !(state.grant && state.grant->time == stored->time);
     };
-    if (is_recent(state.grant)) return;
+    if (is_recent(state.grant)) return true;
     std::string documents;
     for (const registry::Document& document : image.documents)
       documents.append(document.text).push_back('\0');
     if (!documents.empty()) insert_page(make_documents_name(root_digest), to_bytes(documents));
+    bool is_written = true;
     for (const std::string& name : std::set{get_tag_or_digest(image.reference), root_digest,
                                             image.manifest_digest.to_string()}) {
       const std::optional<Grant> stored = read_state(name).grant;
       if (is_recent(stored)) continue;
       const std::string grant_name = make_grant_name(name);
       if (stored) std::ignore = erase_page(pool_, grant_name);
-      insert_page(grant_name, get_object_bytes(grant));
+      const bool is_stored = insert_page(grant_name, get_object_bytes(grant));
+      if (name == get_tag_or_digest(image.reference)) is_written = is_stored;
     }
+    return is_written;
   }
 
   // The registry client verifies them.
@@ -135,6 +140,20 @@ class OutageGrants::RepositoryPages {
     const Status status = pool.run_once(
         [&](Session& session) { return page_cache::erase_page(session, make_shared_key(name)); });
     return has_error(status, ErrorCode::not_found) ? Status{} : status;
+  }
+
+  // `current_digest` is as in PendingErase.
+  static Status erase_outdated_page(PoolAccess& pool, const std::string& name,
+                                    const std::string& current_digest) {
+    if (!current_digest.empty()) {
+      Grant grant;
+      std::array lookups{Lookup{make_shared_key(name), get_object_bytes(grant)}};
+      RACKPOOL_TRY(pool.run_once([&](Session& session) {
+        return page_cache::look_up_pages(session, lookups, page_cache::PageAccess::probe);
+      }));
+      if (is_page_hit(lookups[0]) && grant.get_root_digest() == current_digest) return {};
+    }
+    return erase_page(pool, name);
   }
 
  private:
@@ -166,7 +185,7 @@ OutageGrants::OutageGrants(Context& context) : context_(context) {
   };
   std::error_code error;
   for (const fs::path& path : fs::directory_iterator(denials_directory_, error))
-    pending_denials_[path.filename()];
+    std::ifstream(path) >> pending_erases_[path.filename()].current_digest;
 }
 
 Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& request,
@@ -177,12 +196,14 @@ Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& 
       context_.pool, reference.repository,
       context_.client.describe_endpoints(reference.repository.registry), request.tenant);
   const RepositoryPages pages(context_.pool, request.tenant, reference.repository);
+  const std::string grant_name = pages.make_grant_name(get_tag_or_digest(reference));
   const auto is_usable = [&](const RepositoryPages::State& state) {
     if (!state.has_current_grant() || !(reference.digest || options.outage_uses_last_tag))
       return false;
     const Duration age = options.clock->get_wall_time() - state.grant->time;
     return options.outage_grace_period > std::max(age, Duration{}) && age > -kMaxClockSkew &&
-           !has_pending_denial(pages.get_generation_name());
+           !has_pending_erase(pages.get_generation_name()) &&
+           !has_pending_erase(grant_name, state.grant->get_root_digest());
   };
   // Reads the state again, because a denial may have come in the meantime.
   const auto resolve_from_grant = [&](const Error& error) -> std::optional<Resolution> {
@@ -231,42 +252,52 @@ Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& 
       record_denial(request.tenant, reference.repository);
     return tl::unexpected(image.error());
   }
-  if (state.generation != 0 && writes_grants)
-    pages.write_grants(*image, {state.generation, request_time},
-                       options.outage_grace_period / kRefreshCountPerPeriod, state);
+  const bool is_written =
+      state.generation != 0 && writes_grants &&
+      pages.write_grants(*image, {state.generation, request_time},
+                         options.outage_grace_period / kRefreshCountPerPeriod, state);
+  if (!is_written && !reference.digest)
+    erase_page_now_or_later(grant_name, image->resolved_digest.to_string());
   return Resolution{std::move(*image)};
 }
 
 void OutageGrants::record_denial(const std::string& tenant,
                                  const registry::Repository& repository) {
-  const std::string name = RepositoryPages(context_.pool, tenant, repository).get_generation_name();
-  if (RepositoryPages::erase_page(context_.pool, name)) return;
+  erase_page_now_or_later(RepositoryPages(context_.pool, tenant, repository).get_generation_name(),
+                          "");
+}
+
+void OutageGrants::erase_page_now_or_later(const std::string& name,
+                                           const std::string& current_digest) {
+  if (RepositoryPages::erase_outdated_page(context_.pool, name, current_digest)) return;
   const std::lock_guard lock(mutex_);
-  pending_denials_[name] = ++denial_count_;
-  // On a failing disk, the denial lasts as long as this process.
+  pending_erases_[name] = {++erase_count_, current_digest};
+  // On a failing disk, the entry lasts as long as this process.
   std::error_code error;
   fs::create_directory(denials_directory_, error);
-  const std::ofstream file(denials_directory_ / name);
+  std::ofstream(denials_directory_ / name) << current_digest;
   const std::ofstream marker(context_.options.directory / kResumeMarkerName);
 }
 
 void OutageGrants::publish_denials() {
   std::unique_lock lock(mutex_);
-  const auto denials = pending_denials_;
+  const auto erases = pending_erases_;
   lock.unlock();
-  for (const auto& [name, number] : denials) {
-    if (!RepositoryPages::erase_page(context_.pool, name)) return;
+  for (const auto& [name, erase] : erases) {
+    if (!RepositoryPages::erase_outdated_page(context_.pool, name, erase.current_digest)) return;
     const std::lock_guard erase_lock(mutex_);
-    const auto entry = pending_denials_.find(name);
-    if (entry == pending_denials_.end() || entry->second != number) continue;
-    pending_denials_.erase(entry);
+    const auto entry = pending_erases_.find(name);
+    if (entry == pending_erases_.end() || entry->second.number != erase.number) continue;
+    pending_erases_.erase(entry);
     ::unlink((denials_directory_ / name).c_str());
   }
 }
 
-bool OutageGrants::has_pending_denial(const std::string& generation_name) {
+bool OutageGrants::has_pending_erase(const std::string& name, std::string_view root_digest) {
   const std::lock_guard lock(mutex_);
-  return pending_denials_.contains(generation_name);
+  const auto entry = pending_erases_.find(name);
+  return entry != pending_erases_.end() &&
+         (root_digest.empty() || entry->second.current_digest != root_digest);
 }
 
 std::vector<std::string> OutageGrants::list_page_names(const ImageRecord& record) {

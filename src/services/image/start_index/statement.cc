@@ -80,6 +80,7 @@ Result<StartIndexStatement> verify_statement(std::string_view text,
   }
   RACKPOOL_TRY(keys.verify_signature(repository, statement.key_id, text,
                                      registry::decode_base64(base64_signature).value_or("")));
+  statement.signature = base64_signature;
   return statement;
 }
 

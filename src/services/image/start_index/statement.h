@@ -33,9 +33,11 @@ struct StartIndexStatement {
   registry::Descriptor windows;
   registry::Descriptor headers;
   registry::Descriptor pack;
+  // As in kSignatureAnnotation. Only `verify_statement` sets it.
+  std::string signature;
 };
 
-// Returns the text to sign. It omits `statement.digest`.
+// Returns the text to sign. It omits `statement.digest` and `statement.signature`.
 [[nodiscard]] std::string encode_statement(const StartIndexStatement& statement);
 // Accepts any bytes, and authenticates nothing. Fails with `corrupt` or `invalid_argument`.
 [[nodiscard]] Result<StartIndexStatement> parse_statement(std::string_view text);

@@ -131,13 +131,15 @@ class LayerLoader {
       const std::jthread downloader = start_stage(&LayerLoader::download_blob, input_);
       run_stage(&LayerLoader::read_stream, output_);
     }
-    RACKPOOL_TRY(status_);
+    RACKPOOL_TRY(request_.on_verified_blob ? download_status_ : status_);
     blob_hash_.finish();
     stream_hash_.finish();
     if (const auto digest = blob_hasher_.finish_content(); digest != served_digest_) {
       return make_error(ErrorCode::corrupt,
                         concatenate("digest mismatch: the bytes have digest ", digest.to_string()));
     }
+    if (request_.on_verified_blob) request_.on_verified_blob();
+    RACKPOOL_TRY(status_);
     // A file system image, such as EROFS, begins with the zeros that end an empty archive.
     if (!claims_tar_archive() && listing_.entries.empty() && summary_.stream_bytes > kEmptyTarBytes)
       return make_media_type_error();
@@ -185,9 +187,10 @@ class LayerLoader {
   // Keeps the first error, which is the cause of the others, and stops all stages after it.
   template <typename T>
   void end_stage(const Status& status, Channel<T>& channel) {
+    if constexpr (std::is_same_v<T, InputItem>) download_status_ = status;
     if (!status) {
       if (const std::lock_guard lock(mutex_); status_) status_ = status;
-      stop_source_.request_stop();
+      if (!request_.on_verified_blob) stop_source_.request_stop();
       input_.close();
       output_.close();
     }
@@ -224,7 +227,7 @@ class LayerLoader {
     const bool is_accepted = input_.push(
         {block, should_speculate ? SpeculationTask(workers_, block, speculation_buffers_)
                                  : SpeculationTask()});
-    return is_accepted ? Status{} : make_error(ErrorCode::unavailable);
+    return is_accepted || request_.on_verified_blob ? Status{} : make_error(ErrorCode::unavailable);
   }
 
   Status decompress_blob() {
@@ -325,6 +328,7 @@ class LayerLoader {
 
   // Of the download stage.
   SpeculationRate speculation_rate_;
+  Status download_status_;
   // The download stage writes `compression` and `blob_bytes`. The decompression stage writes
   // `stream_bytes`, the windows and, under `mutex_`, `checkpoints_`.
   LayerSummary summary_;

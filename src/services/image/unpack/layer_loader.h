@@ -38,6 +38,9 @@ struct LayerLoadRequest {
   ImageLimits limits;
   // Called whenever the memory may have grown. An error ends the load. Optional.
   std::function<Status(const LoadMemory&)> check_memory;
+  // Called if the blob matches its digest. If it is set, the download continues after an error of
+  // another stage, so that the caller can tell an invalid layer from wrong bytes.
+  std::function<void()> on_verified_blob;
 };
 
 // Completes the table only if the blob matches its digest. The table records the computed diffID.

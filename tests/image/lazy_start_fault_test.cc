@@ -1,0 +1,287 @@
+// A lazy start is no worse than an ordinary one, whatever the registry and the node do.
+
+#include <fstream>
+#include <random>
+
+#include "image/lazy_start_fixture.h"
+#include "image/merged_tree.h"
+#include "rackpool/page_cache.h"
+#include "services/registry/base64.h"
+
+namespace rackpool::image::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LazyStartFaultTest : public LazyStartFixture {
+ protected:
+  static constexpr const char* kPackedPath = "app/1-1048576";
+  static constexpr const char* kOtherPath = "app/2-1048576";
+
+  registry::Reference push_app(const std::string& repository = "app") {
+    return push_indexed_image(repository, {layer_}, {.packed_paths = {kPackedPath}});
+  }
+
+  // As the mount server does for a container.
+  void lease_tree(const Chain& chain, std::size_t node_index = 0) {
+    ASSERT_THAT(get_store(node_index)
+                    .get_leases()
+                    .write_lease({{chain.get_tenant(), chain.get_chain_id(), "", {}, Owner::tree}}),
+                IsOk());
+  }
+
+  // Deletes the records that no lease keeps.
+  void collect_records(std::size_t node_index = 0) {
+    ASSERT_THAT(get_store(node_index).sync_removals(), IsOk());
+  }
+
+  // Two attempts of a fill request `bytes` fewer than `response_count` times.
+  void expect_verification_after_wrong_bytes(const std::string& bytes, int response_count) {
+    start_rack(1);
+    const auto reference = push_app();
+    registry_.push_blob("app", layer_.digest, bytes);
+    const Chain chain = start_image(0, reference).value();
+    const std::uint64_t max_bytes = response_count * bytes.size();
+    ASSERT_TRUE(wait_until(
+        [&] { return count_blob_bytes(layer_.digest) > max_bytes || !chain.is_filling(); }));
+    EXPECT_THAT(chain.check_not_rejected(), IsOk());
+    registry_.push_blob("app", layer_.digest, layer_.blob);
+    EXPECT_THAT(wait_until_verified(0, chain), IsOk());
+    EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  }
+
+  const TestLayer layer_ = make_layer("app", 3);
+};
+
+TEST_F(LazyStartFaultTest, ErrorPageRejectsNoIndex) {
+  expect_verification_after_wrong_bytes("<html>Down for maintenance</html>", 7);
+}
+
+TEST_F(LazyStartFaultTest, DamagedCopyOfTheBlobRejectsNoIndex) {
+  std::string blob = layer_.blob;
+  blob[blob.size() / 2] ^= 1;
+  expect_verification_after_wrong_bytes(blob, 4);
+}
+
+TEST_F(LazyStartFaultTest, ReadTimesOutWhileOnlyTheIndexIsServed) {
+  options_.retry_timeout = 6s;
+  start_rack(1);
+  const auto reference = push_app();
+  registry_.set_layer_hook(
+      [digest = layer_.digest.to_string()](const MockRequest& request, MockResponse& response) {
+        if (request.target.ends_with(digest)) response = {.status = 503};
+      });
+  const Chain chain = start_image(0, reference).value();
+  const auto is_removed = [deadline = std::chrono::steady_clock::now() + 20s] {
+    return std::chrono::steady_clock::now() > deadline;
+  };
+  const MergedTree tree(chain.get_tree());
+  std::array<std::byte, 1> byte{};
+  EXPECT_THAT(chain.read(tree.find_file(kOtherPath).value()->get_range(0, byte),
+                         std::chrono::steady_clock::now(), std::not_fn(is_removed)),
+              FailsWith(ErrorCode::io_error));
+}
+
+TEST_F(LazyStartFaultTest, RestartedNodeReadsThePackWithoutTheRegistry) {
+  options_.retry_timeout = 20s;
+  start_rack(1);
+  const auto reference = push_app();
+  hold_blob(layer_.digest);
+  std::optional<Chain> chain = start_image(0, reference).value();
+  const Digest chain_id = chain->get_chain_id();
+  wait_for_held_request();
+  ASSERT_THAT(read_file(*chain, kPackedPath), IsOk());
+  chain.reset();
+  registry_.set_available(false);
+  restart_store(0);
+  EXPECT_EQ(read_file(get_store().open_chain("a", chain_id).value(), kPackedPath),
+            layer_.entries[3].contents);
+}
+
+TEST_F(LazyStartFaultTest, ReadAfterADenialUsesTheUpdatedAuthenticationFile) {
+  start_rack(1);
+  const auto reference = push_app();
+  const std::filesystem::path auth_file = directory_ / "auth.json";
+  const auto write_password = [&](const std::string& password, std::chrono::seconds age) {
+    std::ofstream(auth_file) << R"({"auths": {")" << registry_.get_host() << R"(": {"auth": ")"
+                             << registry::encode_base64("user:" + password) << R"("}}})";
+    std::filesystem::last_write_time(auth_file, std::chrono::file_clock::now() - age);
+  };
+  write_password("old", 10s);
+  hold_blob(statement_.pack.digest);
+  const Image image = get_store()
+                          .pull({.tenant = "a",
+                                 .reference = reference,
+                                 .keychain = registry_.set_password("app", "old"),
+                                 .auth_file = auth_file,
+                                 .is_for_start = true})
+                          .value();
+  const Chain chain = get_store().open_chain("a", image.tree_chain_id).value();
+  wait_for_held_request();
+  registry_.set_password("app", "new");
+  release_blobs();
+  ASSERT_THAT(read_file(chain, kOtherPath), FailsWith(ErrorCode::access_denied));
+  write_password("new", 0s);
+  EXPECT_THAT(read_file(chain, kOtherPath), IsOk());
+}
+
+TEST_F(LazyStartFaultTest, IndexWithoutItsBlobsEndsNoOutageGrace) {
+  start_rack(1);
+  const auto tag = push_app();
+  registry_.set_layer_hook(
+      [digest = layer_.digest.to_string()](const MockRequest& request, MockResponse& response) {
+        if (!request.target.ends_with(digest)) response = {.status = 404};
+      });
+  ASSERT_FALSE(start_image(0, tag).value().is_provisional());
+  registry_.set_available(false);
+  EXPECT_THAT(start_image(0, {tag.repository, "", statement_.manifest_digest}), IsOk());
+}
+
+TEST_F(LazyStartFaultTest, ConfirmedTreeRefetchesFromEachRepositoryOfItsImage) {
+  start_rack(1);
+  const auto reference = push_app("staging");
+  hold_blob(layer_.digest);
+  const Chain first = start_image(0, reference).value();
+  lease_tree(first);
+  release_blobs();
+  ASSERT_THAT(wait_until_verified(0, first), IsOk());
+  const auto production = registry_.push_image("production", {layer_});
+  const Chain second = start_image(0, production).value();
+  ASSERT_EQ(second.get_chain_id(), first.get_chain_id());
+  ASSERT_THAT(get_store().remove_image("a", production), IsOk());
+  registry_.delete_repository("staging");
+  evict_all_pages();
+  EXPECT_THAT(verify_refetched_files(second, layer_), IsOk());
+}
+
+TEST_F(LazyStartFaultTest, SecondFillKeepsTheSourceOfAConfirmedTree) {
+  start_rack(1);
+  const auto reference = push_app();
+  hold_blob(layer_.digest);
+  std::optional<Chain> chain = start_image(0, reference).value();
+  const Digest chain_id = chain->get_chain_id();
+  lease_tree(*chain);
+  release_blobs();
+  ASSERT_THAT(wait_until_verified(0, *chain), IsOk());
+  chain.reset();
+  ASSERT_THAT(get_store().remove_image("a", reference), IsOk());
+  restart_store(0);
+  chain = get_store().open_chain("a", chain_id).value();
+  evict_all_pages();
+  Session session = nodes_[0].open_session().value();
+  ASSERT_THAT(page_cache::evict_all_pages(session), IsOk());
+
+  hold_blob(statement_.pack.digest);
+  ASSERT_EQ(start_image(0, reference).value().get_chain_id(), chain_id);
+  collect_records();
+  EXPECT_THAT(verify_files(*chain, layer_), IsOk());
+}
+
+// Applies one random sequence to a tenant whose images have indexes, and to one whose have none.
+class LazyStartEquivalenceTest : public LazyStartFaultTest,
+                                 public ::testing::WithParamInterface<unsigned> {
+ protected:
+  struct Container {
+    std::size_t node_index = 0;
+    Digest chain_id;
+    const TestLayer* layer = nullptr;
+  };
+
+  struct Tenant {
+    std::string name;
+    std::array<TestLayer, 2> versions;
+    // By repository. Null if that is deleted.
+    std::array<const TestLayer*, 2> tagged_layers{};
+    std::vector<Container> containers;
+
+    [[nodiscard]] std::string get_repository(std::size_t index) const {
+      return concatenate(name, index);
+    }
+    [[nodiscard]] registry::Reference get_reference(const std::string& host,
+                                                    std::size_t index) const {
+      return registry::Reference::parse(host + "/" + get_repository(index)).value();
+    }
+  };
+
+  void move_tag(Tenant& tenant, std::size_t repository_index, std::size_t version) {
+    const TestLayer& layer = tenant.versions[version];
+    const std::string repository = tenant.get_repository(repository_index);
+    if (tenant.name == "indexed") {
+      push_indexed_image(repository, {layer});
+    } else {
+      registry_.push_image(repository, {layer});
+    }
+    tenant.tagged_layers[repository_index] = &layer;
+  }
+
+  bool start_container(Tenant& tenant, std::size_t node_index, std::size_t repository_index) {
+    const auto chain = start_image(
+        node_index, tenant.get_reference(registry_.get_host(), repository_index), tenant.name);
+    if (!chain) return false;
+    lease_tree(*chain, node_index);
+    EXPECT_THAT(wait_until_verified(node_index, *chain), IsOk());
+    tenant.containers.push_back(
+        {node_index, chain->get_chain_id(), tenant.tagged_layers[repository_index]});
+    return true;
+  }
+
+  std::vector<bool> read_containers(const Tenant& tenant) {
+    std::vector<bool> results;
+    for (const Container& container : tenant.containers) {
+      const auto chain =
+          get_store(container.node_index).open_chain(tenant.name, container.chain_id);
+      results.push_back(chain && verify_files(*chain, *container.layer));
+    }
+    return results;
+  }
+
+  static TestLayer make_version(std::uint64_t seed) {
+    return TestLayer({make_file("file", make_random_bytes(1200 << 10, seed))});
+  }
+};
+
+TEST_P(LazyStartEquivalenceTest, ContainersReadWhatTheyReadWithoutIndexes) {
+  start_rack(2);
+  std::array tenants{Tenant{"indexed", {make_version(1), make_version(2)}},
+                     Tenant{"plain", {make_version(3), make_version(4)}}};
+  auto& [indexed, plain] = tenants;
+  for (Tenant& tenant : tenants) move_tag(tenant, 0, 0), move_tag(tenant, 1, 0);
+  std::mt19937 random(GetParam());
+  for (int step = 0; step < 16; ++step) {
+    const std::size_t action = step < 2 ? 0 : random() % 8;
+    const std::size_t node_index = random() % 2;
+    const std::size_t repository_index = random() % 2;
+    const std::size_t version = random() % 2;
+    SCOPED_TRACE(concatenate("step ", step, ", action ", action));
+    if (action < 3) {
+      ASSERT_EQ(start_container(indexed, node_index, repository_index),
+                start_container(plain, node_index, repository_index));
+    } else if (action == 3) {
+      for (Tenant& tenant : tenants) move_tag(tenant, repository_index, version);
+    } else if (action == 4) {
+      restart_store(node_index);
+    } else if (action == 5) {
+      for (Tenant& tenant : tenants) {
+        registry_.delete_repository(tenant.get_repository(repository_index));
+        tenant.tagged_layers[repository_index] = nullptr;
+      }
+    } else if (action == 6) {
+      for (const Tenant& tenant : tenants) {
+        std::ignore = get_store(node_index)
+                          .remove_image(tenant.name, tenant.get_reference(registry_.get_host(),
+                                                                          repository_index));
+      }
+    }
+    collect_records(node_index);
+    if (action >= 5) evict_all_pages();
+    const std::vector<bool> expected = read_containers(plain);
+    const std::vector<bool> results = read_containers(indexed);
+    for (std::size_t index = 0; index < expected.size(); ++index)
+      ASSERT_TRUE(results[index] || !expected[index]) << "container " << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LazyStartEquivalenceTest, ::testing::Range(1U, 9U));
+
+}  // namespace
+}  // namespace rackpool::image::testing
