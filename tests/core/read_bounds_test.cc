@@ -46,5 +46,17 @@ TEST_F(ReadBoundsTest, AReadOfAnExpiredValueStartsNoAsynchronousPut) {
   EXPECT_THAT(other_session.get(kPendingKey, {}), FailsWith(ErrorCode::not_found));
 }
 
+TEST_F(ReadBoundsTest, AFullGroupOfAsynchronousPutsIsReadableWithoutAFurtherCall) {
+  create_rack();
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  Session other_session = get_or_throw(node.open_session());
+  for (int index = 1; index <= 256; ++index)
+    session.put_async({{"tenant", std::to_string(index)}, to_bytes("value")});
+  EXPECT_THAT(other_session.get({"tenant", "256"}, {}), IsOk());
+  session.put_async({{"t", "k"}, to_bytes(std::string((64 << 10) - 2, 'v'))});
+  EXPECT_THAT(other_session.get({"t", "k"}, {}), IsOk());
+}
+
 }  // namespace
 }  // namespace rackpool::test

@@ -1,6 +1,7 @@
 // The pool's counts of each tenant's values, and their recount after a failure or damage.
 #include "core/node/access.h"
 #include "core/node/member.h"
+#include "core/node/tenant_quotas.h"
 #include "core/rack_fixture.h"
 
 namespace rackpool::test {
@@ -107,6 +108,24 @@ TEST_F(TenantCountTest, LostCountsAreDetectedAndRecounted) {
   expect_key_count("tenant", kMaxKeyCount);
   EXPECT_GT(member_->counters->damage_count, 0);
   EXPECT_EQ(insert_on_new_node("tenant", 1, kMaxKeyCount), 0);
+}
+
+TEST_F(TenantCountTest, ADamagedOwnQuotaIsRestoredFromItsRecord) {
+  const std::string tenant(kMaxTenantBytes, 't');
+  Session session = get_or_throw(observer_.back().open_session());
+  get_or_throw(set_own_quota(session, tenant, /*max_bytes=*/0, /*max_key_count=*/7));
+  // The three words of the quotas, one after another, and then the whole table.
+  for (std::size_t damaged_index = TenantTable::kQuotaOwnerIndex; damaged_index <= kWordsPerLine;
+       ++damaged_index) {
+    std::size_t index = 0;
+    damage_table([&](std::uint64_t word) {
+      return damaged_index == kWordsPerLine || index++ % kWordsPerLine == damaged_index ? 0 : word;
+    });
+    expect_key_count(tenant, 0);
+    ASSERT_TRUE(wait_until([&] {
+      return get_or_throw(load_tenant_quota(session, tenant)).max_key_count == 7;
+    })) << damaged_index;
+  }
 }
 
 TEST_F(TenantCountTest, EachChangedBitOfACountIsDetected) {

@@ -49,7 +49,37 @@ TEST_F(RevocationTest, RevokingOneTokenWritesNoValue) {
   EXPECT_THAT(list_versions(), testing::IsSubsetOf(earlier_versions));
   EXPECT_THAT(get_or_throw(load_tokens(session, "tenant")), testing::ElementsAre(kept));
   ASSERT_THAT(revoke_tokens(session, "tenant", std::nullopt), IsOk());
-  EXPECT_THAT(list_versions(), testing::IsEmpty());
+  // The markers of the two tokens remain.
+  EXPECT_THAT(list_versions(),
+              testing::AllOf(testing::SizeIs(2), testing::IsSubsetOf(earlier_versions)));
+}
+
+TEST_F(RevocationTest, AnImportRestoresNoRevokedTokenThatHadNoMarker) {
+  create_rack({.renew_deadline = 30s, .lease_duration = 60s});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  // The values that release 0.3.0 has for three tokens.
+  const std::array hashes{hash_password("first"), hash_password("second"), hash_password("third")};
+  TokenValues values;
+  std::string list;
+  for (const TokenHash& hash : hashes) {
+    list.append(hash.begin(), hash.end());
+    values[std::string(kMaxTenantBytes, '#').append(hash.begin(), hash.end())] = "";
+  }
+  values["tenant"] = list;
+  for (const auto& [name, value] : values)
+    get_or_throw(session.put({kTokenTenant, name}, to_bytes(value.value_or(""))));
+  const auto import_values = [&] {
+    get_or_throw(import_tokens(
+        session, values,
+        [](std::string_view, const TokenHash&, bool is_revoked) { EXPECT_TRUE(is_revoked); }));
+    return get_or_throw(load_tokens(session, "tenant"));
+  };
+
+  ASSERT_THAT(revoke_tokens(session, "tenant", format_token_id(hashes[0])), IsOk());
+  EXPECT_THAT(import_values(), testing::ElementsAre(hashes[1], hashes[2]));
+  ASSERT_THAT(revoke_tokens(session, "tenant", std::nullopt), IsOk());
+  EXPECT_THAT(import_values(), testing::IsEmpty());
 }
 
 }  // namespace

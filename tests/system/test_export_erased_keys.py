@@ -1,6 +1,7 @@
-"""An export holds no value of a key that was published atomically and erased during its scan."""
+"""An export holds no value of a key that was erased during its scan."""
 
 import json
+import subprocess
 import time
 from ctypes import byref, c_size_t
 
@@ -76,3 +77,40 @@ def test_amendments_that_fit_in_memory_need_no_temporary_file(make_rack):
     assert get_key_count(target) == ACCOUNT_COUNT + 1
     with Ledger(target) as ledger:
         assert ledger.compute_total() == 1000 * ACCOUNT_COUNT + 1
+
+
+def test_a_backup_restores_no_key_that_was_scanned_and_then_erased(make_rack):
+    source, target = make_rack(nodes=1), make_rack(nodes=1)
+    with Ledger(source) as ledger:
+        ledger.create_accounts()
+        export, head = start_blocked_export(source)
+        for name, _ in ledger.accounts[1:]:
+            erase_key(ledger, name)
+        stream = head + export.communicate()[0]
+    target.run_command("import", "-", input=stream)
+    assert get_key_count(target) == 1
+
+
+@pytest.mark.parametrize("has_temporary_directory", [True, False])
+def test_scanned_keys_that_exceed_the_memory_use_a_temporary_file(make_rack, tmp_path,
+                                                                  has_temporary_directory):
+    source, target = make_rack(1, cache_mode="fast"), make_rack(1, cache_mode="fast")
+    names = [(b"%d" % index).ljust(1000) for index in range(12_000)]
+    directory = tmp_path if has_temporary_directory else "/proc"
+    with Ledger(source) as ledger:
+        for first in range(0, len(names), 60):
+            ledger.publish_balances(*((name, 1) for name in names[first:first + 60]))
+        export = subprocess.Popen(["env", f"TMPDIR={directory}",
+                                   *source.build_command("export", "-", tenant="bank")],
+                                  stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+        # The export holds 8 MiB of keys in memory. This reads the records of 9.5 MB of keys.
+        head = bytearray()
+        while len(head) < 9500 * (1000 + VALUE_BYTES):
+            head += export.stdout.read(1 << 16) or pytest.fail("the export has ended")
+        for name in names[1:]:
+            erase_key(ledger, name)
+        tail, messages = export.communicate()
+    assert export.returncode == 0
+    target.run_command("import", "-", input=bytes(head) + tail)
+    assert (b"can hold keys that were erased" in messages) != has_temporary_directory
+    assert (get_key_count(target) == 1) == has_temporary_directory

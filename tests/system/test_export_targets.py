@@ -1,6 +1,8 @@
 """Exports to symbolic links and devices."""
 
+import os
 import random
+import stat
 import subprocess
 from pathlib import Path
 
@@ -8,6 +10,8 @@ import pytest
 
 from rack_driver import EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, needs_root
 from test_full_file_system import MIB, fill_file_system, mount_small_file_system  # noqa: F401
+
+WITHOUT_READ_OVERRIDE = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
 
 
 def test_an_export_creates_the_target_of_a_link(rack, tmp_path):
@@ -253,5 +257,26 @@ def test_early_export_error_keeps_a_backup_device(rack, block_device):
 @needs_root
 def test_early_export_error_keeps_an_unreadable_backup(rack, tmp_path):
     (tmp_path / "backup").touch(mode=0o200)
-    assert_early_errors_keep_backup(rack, tmp_path / "backup", "r+b",
-                                    ["setpriv", "--bounding-set=-dac_override,-dac_read_search"])
+    assert_early_errors_keep_backup(rack, tmp_path / "backup", "r+b", WITHOUT_READ_OVERRIDE)
+
+
+@needs_root
+def test_early_export_error_keeps_an_unreadable_backup_device(rack, block_device, tmp_path):
+    os.mknod(tmp_path / "device", stat.S_IFBLK | 0o200, block_device.stat().st_rdev)
+    assert_early_errors_keep_backup(rack, tmp_path / "device", "r+b", WITHOUT_READ_OVERRIDE)
+
+
+@needs_root
+def test_unreadable_backup_stays_importable_after_appended_output(rack, tmp_path):
+    backup = tmp_path / "backup"
+    rack.put_value("key", b"saved")
+    rack.run_command("export", backup)
+    backup.chmod(0o200)
+    rack.put_value("key", b"later")
+    for arguments, exit_code in [(["--unknown"], EXIT_USAGE), (["-"], EXIT_USAGE),
+                                 ([tmp_path / "other"], 0)]:
+        with backup.open("ab") as output:
+            command = [*WITHOUT_READ_OVERRIDE, *rack.build_command("export", *arguments)]
+            assert subprocess.call(command, stdout=output, stderr=output) == exit_code
+    rack.run_command("import", backup)
+    assert rack.get_value("key") == b"saved"

@@ -81,15 +81,15 @@ def test_tenants_see_their_own_values_as_the_commands_do(gateway):
     assert {entry["tenant"]: entry["key_count"] for entry in tenants} == {"acme": 2, "default": 1}
 
 
-def test_backup_has_only_the_hash_of_a_token_and_restores_it(gateway):
+def test_backup_has_only_the_hash_of_a_token_and_restores_it(gateway, create_rack):
     rack, password = gateway.rack, gateway.get_password()
     backup = rack.run_command("export", "--all-tenants", "-").stdout
     assert hashlib.sha256(password.encode()).digest() in backup
     assert password.encode() not in backup and bytes.fromhex(password) not in backup
-    rack.run_command("token", "revoke", tenant="acme")
-    rack.run_command("import", "--all-tenants", "-", input=backup)
-    assert gateway.connect().call("PING") == "PONG"
-    assert password not in rack.read_all_logs()
+    new_gateway = Gateway(create_rack())
+    new_gateway.rack.run_command("import", "--all-tenants", "-", input=backup)
+    assert new_gateway.connect(password=password).call("PING") == "PONG"
+    assert password not in rack.read_all_logs() + new_gateway.rack.read_all_logs()
 
 
 def test_revocation_ends_the_connections_of_that_token(gateway):

@@ -19,7 +19,7 @@ std::string_view PutQueue::copy_bytes(std::string_view bytes) {
 
 void PutQueue::submit_put(const Write& write, std::uint64_t tag) {
   const std::size_t size = write.key.tenant.size() + write.key.name.size() + write.value.size();
-  if (writes_.size() == kMaxGroupSize || bytes_.size() + size > kMaxGroupBytes) finish_puts();
+  if (bytes_.size() + size > kMaxGroupBytes) finish_puts();
   writes_.reserve(kMaxGroupSize);
   bytes_.reserve(kMaxGroupBytes);
   // Nothing throws once the put has a completion.
@@ -31,6 +31,7 @@ void PutQueue::submit_put(const Write& write, std::uint64_t tag) {
   copy.key = {copy_bytes(write.key.tenant), copy_bytes(write.key.name)};
   copy.value =
       to_bytes(copy_bytes({reinterpret_cast<const char*>(write.value.data()), write.value.size()}));
+  if (writes_.size() == kMaxGroupSize || bytes_.size() == kMaxGroupBytes) perform_writes();
 }
 
 void PutQueue::perform_writes() {

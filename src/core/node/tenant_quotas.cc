@@ -2,6 +2,7 @@
 
 #include "core/node/access.h"
 #include "core/node/session_state.h"
+#include "core/quota/quota_record.h"
 
 namespace rackpool {
 namespace {
@@ -21,6 +22,17 @@ TenantQuota make_quota(const Layout& layout, TenantId tenant, const TenantUsage&
           to_count(own.get_key_limit(layout)),
           own.max_bytes != 0,
           own.max_key_count != 0};
+}
+
+// A quota may be what ends a full pool's shortage, so there it only removes the outdated record.
+Status store_quota_record(Session& session, std::string_view tenant, const OwnQuota& quota) {
+  const Key key{kQuotaTenant, tenant};
+  if (quota != OwnQuota{}) {
+    const Result<Version> version = session.put(key, encode_quota_record(quota));
+    if (!has_error(version, ErrorCode::full)) return version.map([](Version) {});
+  }
+  const Status status = session.erase(key);
+  return has_error(status, ErrorCode::not_found) ? Status() : status;
 }
 
 }  // namespace
@@ -44,10 +56,13 @@ Result<std::vector<TenantQuota>> list_tenant_quotas(Session& session) {
   Member& member = get_member(session);
   const std::vector<TenantTable::Entry> entries = member.tenants.load_entries();
   RACKPOOL_TRY(session.check_attached());
+  const TenantId record_tenant = get_tenant_id(member.layout, kQuotaTenant);
   std::vector<TenantQuota> quotas;
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const TenantTable::Entry& entry = entries[index];
-    if (entry.tenant == TenantId::none || entry.usage.key_count <= 0) continue;
+    if (entry.tenant == TenantId::none || entry.tenant == record_tenant ||
+        entry.usage.key_count <= 0)
+      continue;
     const auto bucket =
         std::span(entries).subspan(index - index % kTenantsPerBucket, kTenantsPerBucket);
     quotas.push_back(make_quota(member.layout, entry.tenant, entry.usage,
@@ -71,12 +86,44 @@ Status set_own_quota(Session& session, std::string_view tenant, std::uint64_t ma
   }
   const OwnQuota quota{static_cast<std::int64_t>(max_bytes),
                        static_cast<std::int64_t>(max_key_count)};
+  RACKPOOL_TRY(store_quota_record(session, tenant, quota));
   if (member.tenants.try_store_quota(get_tenant_id(member.layout, tenant), quota)) return {};
   if (const Status status = session.check_attached(); !status)
     return make_error(ErrorCode::outcome_unknown, status.error().message);
+  RACKPOOL_TRY(store_quota_record(session, tenant, {}));
   return make_error(ErrorCode::full,
                     concatenate("the tenant's part of the quota table is full: ", kTenantsPerBucket,
                                 " other tenants with own quotas share it"));
+}
+
+Result<QuotaTable> load_quota_table(Session& session) {
+  RACKPOOL_TRY(session.check_attached());
+  Member& member = get_member(session);
+  QuotaTable table = load_quota_table(member.port, member.layout);
+  RACKPOOL_TRY(session.check_attached());
+  return table;
+}
+
+QuotaTable load_quota_table(Port& port, const Layout& layout) {
+  std::vector<TenantTable::Entry> entries = TenantTable(port, layout).load_entries();
+  const std::size_t count = std::ranges::count_if(
+      entries, [](const TenantTable::Entry& entry) { return entry.quota != OwnQuota{}; });
+  return {count, [&layout, count, entries = std::move(entries)](std::string_view tenant) {
+            if (count == 0) return std::string();
+            const TenantId id = get_tenant_id(layout, tenant);
+            const std::size_t first = get_tenant_bucket(layout, id) * kTenantsPerBucket;
+            const OwnQuota quota =
+                TenantTable::find_quota(std::span(entries).subspan(first, kTenantsPerBucket), id);
+            if (quota == OwnQuota{}) return std::string();
+            const Bytes record = encode_quota_record(quota);
+            return std::string(reinterpret_cast<const char*>(record.data()), record.size());
+          }};
+}
+
+Status apply_quota_record(Session& session, std::string_view tenant, Bytes record) {
+  const std::optional<OwnQuota> quota = decode_quota_record(record);
+  if (!quota) return make_error(ErrorCode::invalid_argument, "the quota's record is malformed");
+  return set_own_quota(session, tenant, quota->max_bytes, quota->max_key_count);
 }
 
 }  // namespace rackpool

@@ -174,6 +174,12 @@ Result<std::vector<std::uint64_t>> rebuild_tenant_table(const PoolFile& file, co
   return words;
 }
 
+// The quotas' words may be damaged, or older than their records. A recount stores them again.
+Status request_quota_restoration(const PoolFile& file, const Layout& layout) {
+  const std::uint64_t word = RecountWord{.need = RecountNeed::immediate}.encode();
+  return file.write_words(layout.get_signal_offset(Signal::tenant_recount), {&word, 1});
+}
+
 }  // namespace
 
 Status restore_pool(const std::filesystem::path& path) {
@@ -187,6 +193,7 @@ Status restore_pool(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(tenant_words, rebuild_tenant_table(file, layout, contents));
   RACKPOOL_TRY(clear_control_words(file, layout));
   RACKPOOL_TRY(file.write_words(layout.tenants, tenant_words));
+  RACKPOOL_TRY(request_quota_restoration(file, layout));
   RACKPOOL_TRY(reset_epochs(file, layout));
   RACKPOOL_TRY(raise_fencing_tokens(file, layout, make_file_writer(file)));
   // The command of a lock that was extended may still be running.

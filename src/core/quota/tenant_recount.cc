@@ -4,6 +4,7 @@
 
 #include "core/base/checked_optional.h"
 #include "core/base/worker.h"
+#include "core/quota/quota_record.h"
 
 namespace rackpool {
 namespace {
@@ -148,8 +149,10 @@ void TenantRecount::count_buckets(const BucketArray& buckets) {
     port_.load_batch(loads_);
     loads_.clear();
     for (std::size_t index = 0; index < slots_.size(); ++index) {
-      const std::size_t key_end = ObjectHeader::decode(prefixes_[index].data()).get_key_end();
-      if (key_end > kLineBytes) add_load(index, key_end);
+      const ObjectHeader header = ObjectHeader::decode(prefixes_[index].data());
+      const bool is_record = header.get_key(prefixes_[index].data()).tenant == kQuotaTenant;
+      const std::size_t end = is_record ? header.get_object_bytes() : header.get_key_end();
+      if (end > kLineBytes) add_load(index, end);
     }
     if (!loads_.empty()) port_.load_batch(loads_);
   }
@@ -157,10 +160,33 @@ void TenantRecount::count_buckets(const BucketArray& buckets) {
     // A value with a damaged header counts for no tenant.
     const std::optional<Probe> probe =
         parse_key(layout_, ObjectKind::value, slots_[index].get_offset(), prefixes_[index]);
-    if (probe)
-      scanned_[get_tenant_id(layout_, probe->key.tenant)] +=
-          TenantUsage::from_slot(layout_, slots_[index]);
+    if (!probe) continue;
+    scanned_[get_tenant_id(layout_, probe->key.tenant)] +=
+        TenantUsage::from_slot(layout_, slots_[index]);
+    if (probe->key.tenant == kQuotaTenant) restore_quota(buckets, slots_[index], prefixes_[index]);
   }
+}
+
+// `set_own_quota` changes the record before the table. So unless the record is still linked after
+// the store, that may have replaced a later quota, which the next recount restores.
+void TenantRecount::restore_quota(const BucketArray& buckets, Slot slot, Bytes object) {
+  const std::optional<IdentifiedObject> record = identify_object(layout_, slot, object);
+  if (!record) return;
+  const auto& [header, probe] = *record;
+  if (header.get_object_bytes() > object.size() ||
+      !is_value_intact(header, header.compute_identity(probe.hash), object))
+    return;
+  const std::optional<OwnQuota> quota =
+      decode_quota_record(object.subspan(header.get_value_position(), header.value_size));
+  const TenantId tenant = get_tenant_id(layout_, probe.key.name);
+  const auto is_linked = [&] {
+    const auto index = std::ranges::find(words_, slot.get_word()) - words_.begin();
+    return port_.load_word(buckets.offset + index * kWordBytes) == slot.get_word();
+  };
+  if (!quota || table_.load_tenant(tenant).quota == *quota || !is_linked() ||
+      !table_.try_store_quota(tenant, *quota) || is_linked())
+    return;
+  if (table_.try_store_quota(tenant, {})) table_.request_recount(RecountNeed::immediate);
 }
 
 Duration TenantRecount::plan_corrections() {

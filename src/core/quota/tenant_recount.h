@@ -3,10 +3,10 @@
 // Invariants:
 // 1. One node counts at a time. Another begins only after that node's revocation.
 // 2. A count changes by the least amount that makes it agree with the scan at the scan's start or
-// at
-//    its end. Without concurrent changes it thus becomes exact.
+//    at its end. Without concurrent changes it thus becomes exact.
 // 3. Each change that overlaps a recount requests another, so the counts are exact after the first
 //    recount without one. The pause before it grows with the index.
+// 4. A recount stores each quota that differs from its record; see core/quota/quota_record.h.
 #pragma once
 
 #include <unordered_map>
@@ -47,6 +47,8 @@ class TenantRecount {
   UsageByTenant repair_table();
   // Adds the values of `buckets` to `scanned_`, inside one read section.
   void count_buckets(const BucketArray& buckets);
+  // `object` is the whole record that `slot` of `buckets` has referenced.
+  void restore_quota(const BucketArray& buckets, Slot slot, Bytes object);
 
   Port& port_;
   const Layout& layout_;

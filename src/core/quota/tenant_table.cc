@@ -33,11 +33,14 @@ void decode_quota(const std::uint64_t* words, TenantTable::Entry& entry) {
   };
   constexpr std::size_t kIndex = TenantTable::kQuotaOwnerIndex;
   const std::int64_t owner = decode_word(kIndex);
-  if (owner <= 0) return;
   const OwnQuota quota{decode_word(kIndex + 1), decode_word(kIndex + 2)};
-  if (std::min(quota.max_bytes, quota.max_key_count) < 0) return;
-  entry.quota_owner = owner;
-  entry.quota = quota;
+  if (std::min({owner, quota.max_bytes, quota.max_key_count}) < 0) {
+    entry.is_damaged = true;
+    entry.usage = {};
+  } else if (owner != 0) {
+    entry.quota_owner = owner;
+    entry.quota = quota;
+  }
 }
 
 // It is positive, since an id is odd.
@@ -247,7 +250,7 @@ void TenantTable::reset_entries(std::span<const Entry> entries) {
   for (WordOperation& operation : operations) {
     const bool is_kept =
         to_integer(operation.offset) % kLineBytes / kWordBytes >= kQuotaOwnerIndex &&
-        decode_count(operation.offset, operation.result);
+        decode_count(operation.offset, operation.result) >= 0;
     operation = {Kind::fetch_add, operation.offset,
                  is_kept ? 0 : get_unused_word(operation.offset) - operation.result};
   }

@@ -36,7 +36,7 @@ class TenantTable {
     TenantUsage usage;
     // Then `usage` is zero, and `tenant` is `none` unless the id word is intact.
     bool is_damaged = false;
-    // All zero if their words are damaged.
+    // All zero if their words are damaged, which also sets `is_damaged`.
     std::int64_t quota_owner = 0;
     OwnQuota quota;
   };

@@ -14,16 +14,38 @@ namespace {
 
 struct TokenRecord {
   std::vector<TokenHash> hashes;
-  Version version = kAbsent;
+  // Unset for a damaged list, which only an unconditional write replaces.
+  std::optional<Version> version = kAbsent;
 };
+
+constexpr char kTokenFiller = '#';
+constexpr char kMarkerFiller = '+';
 
 bool is_valid_tenant(std::string_view tenant) {
   return !tenant.empty() && tenant.size() <= kMaxTenantBytes && tenant != kTokenTenant;
 }
 
 // It is longer than any tenant's name.
-std::string make_token_name(const TokenHash& hash) {
-  return std::string(kMaxTenantBytes, '#').append(hash.begin(), hash.end());
+std::string make_token_name(const TokenHash& hash, char filler = kTokenFiller) {
+  return std::string(kMaxTenantBytes, filler).append(hash.begin(), hash.end());
+}
+
+std::vector<TokenHash> decode_hashes(std::string_view bytes) {
+  std::vector<TokenHash> hashes(bytes.size() / sizeof(TokenHash));
+  for (std::size_t index = 0; index < hashes.size(); ++index)
+    std::memcpy(hashes[index].data(), &bytes[index * sizeof(TokenHash)], sizeof(TokenHash));
+  return hashes;
+}
+
+// It writes nothing unless release 0.3.0, which had no markers, has created one of the tokens.
+Status mark_hashes(Session& session, std::span<const TokenHash> hashes) {
+  for (const TokenHash& hash : hashes) {
+    const Result<Version> version =
+        session.put({kTokenTenant, make_token_name(hash, kMarkerFiller)}, {}, kAbsent);
+    if (!has_error(version, ErrorCode::conflict) && !has_error(version, ErrorCode::corrupt))
+      RACKPOOL_TRY(version);
+  }
+  return {};
 }
 
 Status remove_revoked_hashes(Session& session, std::vector<TokenHash>& hashes) {
@@ -42,52 +64,121 @@ Status remove_revoked_hashes(Session& session, std::vector<TokenHash>& hashes) {
   return {};
 }
 
-Result<TokenRecord> load_record(Session& session, std::string_view tenant) {
+// The result can include revoked tokens.
+Result<TokenRecord> load_list(Session& session, std::string_view tenant) {
   if (!is_valid_tenant(tenant)) return TokenRecord();
   const Result<VersionedValue> record = session.get_versioned({kTokenTenant, tenant});
   if (has_error(record, ErrorCode::not_found)) return TokenRecord();
   if (!record) return tl::unexpected(record.error());
-  std::vector<TokenHash> hashes(record->value.size() / sizeof(TokenHash));
-  for (std::size_t index = 0; index < hashes.size(); ++index)
-    std::memcpy(hashes[index].data(), &record->value[index * sizeof(TokenHash)], sizeof(TokenHash));
-  RACKPOOL_TRY(remove_revoked_hashes(session, hashes));
-  return TokenRecord{std::move(hashes), record->version};
+  return TokenRecord{decode_hashes(record->value), record->version};
 }
 
-Status add_listed_hash(Session& session, std::string_view tenant, const TokenHash& hash) {
-  while (true) {
-    RACKPOOL_ASSIGN(record, load_record(session, tenant));
-    if (record.hashes.size() >= kMaxTokenCount) {
-      return make_error(ErrorCode::full, concatenate("the tenant has ", kMaxTokenCount,
-                                                     " tokens, which is the limit; revoke one"));
-    }
-    record.hashes.push_back(hash);
-    const Result<Version> version = session.put(
-        {kTokenTenant, tenant}, std::as_bytes(std::span(record.hashes)), record.version);
-    if (!has_error(version, ErrorCode::conflict)) return version.map([](Version) {});
+Result<TokenRecord> load_record(Session& session, std::string_view tenant) {
+  RACKPOOL_ASSIGN(record, load_list(session, tenant));
+  RACKPOOL_TRY(remove_revoked_hashes(session, record.hashes));
+  return std::move(record);
+}
+
+// Publishes the token, its marker and `list` with it, atomically. Fails with `conflict` unless the
+// token has `expected_version`, or if that is kAbsent and the marker exists.
+Status add_token(Session& session, std::string_view tenant, TokenRecord list, const TokenHash& hash,
+                 Version expected_version = kAbsent) {
+  RACKPOOL_TRY(mark_hashes(session, list.hashes));
+  RACKPOOL_TRY(remove_revoked_hashes(session, list.hashes));
+  if (list.hashes.size() >= kMaxTokenCount) {
+    return make_error(ErrorCode::full, concatenate("the tenant has ", kMaxTokenCount,
+                                                   " tokens, which is the limit; revoke one"));
   }
+  list.hashes.push_back(hash);
+  const std::string token_name = make_token_name(hash);
+  const std::string marker_name = make_token_name(hash, kMarkerFiller);
+  std::array<Write, 3> writes{
+      {{{kTokenTenant, tenant}, std::as_bytes(std::span(list.hashes)), list.version},
+       {{kTokenTenant, token_name}, {}, expected_version},
+       {{kTokenTenant, marker_name},
+        {},
+        expected_version == kAbsent ? std::optional(kAbsent) : std::nullopt}}};
+  return session.put_atomic(writes);
 }
 
 Status erase_token(Session& session, const TokenHash& hash) {
-  return session.erase({kTokenTenant, make_token_name(hash)});
+  const Status status = session.erase({kTokenTenant, make_token_name(hash)});
+  return has_error(status, ErrorCode::not_found) ? Status() : status;
+}
+
+// A revocation takes effect even if `mark_hashes` has failed with `status`.
+Status describe_marking(const Status& status) {
+  return status.map_error([](const Error& error) {
+    return Error{error.code, "the revocation has taken effect, but an import could undo it: " +
+                                 error.describe()};
+  });
 }
 
 Status erase_one_token(Session& session, std::string_view tenant, std::string_view id) {
   RACKPOOL_ASSIGN(record, load_record(session, tenant));
   const auto hash = std::ranges::find(record.hashes, id, format_token_id);
   if (hash == record.hashes.end()) return make_error(ErrorCode::not_found);
+  const Status marking = mark_hashes(session, {&*hash, 1});
   RACKPOOL_TRY(erase_token(session, *hash));
   // A list without a valid token grants nothing, so this only frees its space.
   if (record.hashes.size() == 1)
     std::ignore = session.erase({kTokenTenant, tenant}, record.version);
-  return {};
+  return describe_marking(marking);
 }
 
 // An unconditional erase also removes a damaged list. An unlisted token grants nothing.
 Status erase_all_tokens(Session& session, std::string_view tenant) {
-  const TokenRecord record = load_record(session, tenant).value_or(TokenRecord());
+  const TokenRecord list = load_list(session, tenant).value_or(TokenRecord());
+  const Status marking = mark_hashes(session, list.hashes);
   RACKPOOL_TRY(session.erase({kTokenTenant, tenant}));
-  for (const TokenHash& hash : record.hashes) std::ignore = erase_token(session, hash);
+  for (const TokenHash& hash : list.hashes) std::ignore = erase_token(session, hash);
+  return describe_marking(marking);
+}
+
+enum class ImportOutcome { unchanged, restored, revoked };
+
+// A token that exists without being listed was revoked, unless `was_list_damaged`.
+Result<ImportOutcome> try_import_token(Session& session, std::string_view tenant,
+                                       const TokenHash& hash, bool& was_list_damaged) {
+  Result<TokenRecord> list = load_list(session, tenant);
+  if (has_error(list, ErrorCode::corrupt)) {
+    was_list_damaged = true;
+    list = TokenRecord{.version = std::nullopt};
+  }
+  RACKPOOL_TRY(list);
+  const bool is_listed = std::ranges::count(list->hashes, hash) != 0;
+  const std::string name = make_token_name(hash);
+  const Result<ValueInfo> token = session.get({kTokenTenant, name}, {});
+  if (is_listed && has_error(token, ErrorCode::corrupt)) {
+    RACKPOOL_TRY(session.put({kTokenTenant, name}, {}));
+    return ImportOutcome::restored;
+  }
+  if (!has_error(token, ErrorCode::not_found)) RACKPOOL_TRY(token);
+  if (token && is_listed) return ImportOutcome::unchanged;
+  if (token ? !was_list_damaged : is_listed) return ImportOutcome::revoked;
+  if (!token) {
+    const Result<ValueInfo> marker =
+        session.get({kTokenTenant, make_token_name(hash, kMarkerFiller)}, {});
+    if (marker || has_error(marker, ErrorCode::corrupt)) return ImportOutcome::revoked;
+  }
+  RACKPOOL_TRY(add_token(session, tenant, *list, hash, token ? token->version : kAbsent));
+  return ImportOutcome::restored;
+}
+
+Status import_list(Session& session, std::string_view tenant, std::string_view list,
+                   const TokenValues& values, const TokenReporter& report) {
+  bool was_list_damaged = false;
+  for (const TokenHash& hash : decode_hashes(list)) {
+    const auto token = values.find(make_token_name(hash));
+    if (token == values.end() || !token->second) continue;
+    Result<ImportOutcome> outcome;
+    do {
+      outcome = try_import_token(session, tenant, hash, was_list_damaged);
+    } while (has_error(outcome, ErrorCode::conflict));
+    RACKPOOL_TRY(outcome);
+    if (*outcome != ImportOutcome::unchanged)
+      report(tenant, hash, *outcome == ImportOutcome::revoked);
+  }
   return {};
 }
 
@@ -118,12 +209,11 @@ Result<std::string> create_token(Session& session, std::string_view tenant) {
   if (::getentropy(secret.data(), secret.size()) != 0) return make_system_error("getentropy");
   std::string password = fmt::format("{:02x}", fmt::join(secret, ""));
   const TokenHash hash = hash_password(password);
-  RACKPOOL_TRY(session.put({kTokenTenant, make_token_name(hash)}, {}));
-  if (const Status status = add_listed_hash(session, tenant, hash); !status) {
-    std::ignore = erase_token(session, hash);
-    return tl::unexpected(status.error());
+  while (true) {
+    RACKPOOL_ASSIGN(list, load_list(session, tenant));
+    const Status status = add_token(session, tenant, std::move(list), hash);
+    if (!has_error(status, ErrorCode::conflict)) return status.map([&] { return password; });
   }
-  return password;
 }
 
 Status revoke_tokens(Session& session, std::string_view tenant,
@@ -133,6 +223,23 @@ Status revoke_tokens(Session& session, std::string_view tenant,
   // the different rates of the hosts' clocks.
   std::this_thread::sleep_for(kTokenCacheDuration * 9 / 8);
   return status;
+}
+
+// The export's markers come last, since they would make its own tokens look revoked.
+Status import_tokens(Session& session, const TokenValues& values, const TokenReporter& report) {
+  for (const auto& [name, value] : values) {
+    if (value && is_valid_tenant(name))
+      RACKPOOL_TRY(import_list(session, name, *value, values, report));
+  }
+  for (const auto& [name, value] : values) {
+    if (name.size() != kMaxTenantBytes + sizeof(TokenHash)) continue;
+    const std::vector<TokenHash> hashes = decode_hashes(name.substr(kMaxTenantBytes));
+    const bool was_revoked_in_export = name[0] == kTokenFiller && !value;
+    if (name[0] == kMarkerFiller || was_revoked_in_export)
+      RACKPOOL_TRY(mark_hashes(session, hashes));
+    if (was_revoked_in_export) RACKPOOL_TRY(erase_token(session, hashes[0]));
+  }
+  return {};
 }
 
 }  // namespace rackpool::gateway

@@ -1,9 +1,11 @@
 // The passwords of the gateway's tenants. The pool holds only their hashes, in values of
-// kTokenTenant: a list for each tenant, and an empty value for each valid token. A revocation
-// erases the latter, so it needs no space.
+// kTokenTenant: a list for each tenant, an empty value for each valid token, and an empty marker
+// for each token that the pool has ever had. A revocation erases the second, so it needs no space,
+// and the marker keeps an import from restoring the token.
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -33,5 +35,14 @@ using TokenHash = std::array<unsigned char, 32>;
 // further request of their connections. Fails with `not_found` if there is no such token.
 [[nodiscard]] Status revoke_tokens(Session& session, std::string_view tenant,
                                    const std::optional<std::string>& id);
+
+// The values of kTokenTenant in an export, by key. nullopt stands for one erased during the export.
+using TokenValues = std::map<std::string, std::optional<std::string>, std::less<>>;
+using TokenReporter =
+    std::function<void(std::string_view tenant, const TokenHash& hash, bool is_revoked)>;
+// Adds the valid tokens of `values`, except those that this pool has revoked, and keeps the pool's
+// other tokens. Calls `report` for each that it restores or skips as revoked.
+[[nodiscard]] Status import_tokens(Session& session, const TokenValues& values,
+                                   const TokenReporter& report);
 
 }  // namespace rackpool::gateway

@@ -17,6 +17,7 @@
 #include "services/support/file_replacement.h"
 #include "tools/cli/backup_export.h"
 #include "tools/cli/parallel_sessions.h"
+#include "tools/cli/reserved_records.h"
 #include "tools/cli/settings_options.h"
 #include "tools/cli/table.h"
 
@@ -113,15 +114,16 @@ std::optional<std::string> read_earlier_tenant(const std::string& path) {
 }
 
 // Whether a write to `descriptor` would overwrite bytes of a regular file, or follow an export in
-// it. `import` refuses a file with bytes after an export.
+// it. `import` refuses a file with a second export, and an unreadable file may hold a first.
 bool would_damage_file(int descriptor) {
   // Nothing is written to a descriptor that is read-only or was not inherited.
   if (::fcntl(descriptor, F_GETFD) != 0 || (::fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY)
     return false;
   const std::string path = concatenate("/proc/self/fd/", descriptor);
   std::error_code ignored;
-  return find_overwrite_offset(descriptor) ||
-         (fs::is_regular_file(path, ignored) && read_earlier_tenant(path));
+  if (!fs::is_regular_file(path, ignored) || fs::is_empty(path, ignored)) return false;
+  return find_overwrite_offset(descriptor) || ::access(path.c_str(), R_OK) != 0 ||
+         read_earlier_tenant(path);
 }
 
 // Replaces a regular file only once `write` has succeeded and its bytes are durable.
@@ -217,9 +219,9 @@ class ExportCommand : public BackupCommand {
     const std::string path = concatenate("/proc/self/fd/", STDERR_FILENO);
     std::error_code ignored;
     if (!fs::is_regular_file(path, ignored) && !fs::is_block_file(path, ignored)) return false;
-    // A backup that a more privileged parent opened may be unreadable.
-    return ::access(path.c_str(), R_OK) == 0 ? read_earlier_tenant(path).has_value()
-                                             : find_overwrite_offset(STDERR_FILENO).has_value();
+    if (::access(path.c_str(), R_OK) == 0) return read_earlier_tenant(path).has_value();
+    // A more privileged parent has opened a backup or a log. `import` ignores appended messages.
+    return fs::is_block_file(path, ignored) || find_overwrite_offset(STDERR_FILENO).has_value();
   }
 
   Status transfer_values(Node& node, const GlobalOptions& options) override {
@@ -254,6 +256,8 @@ class ExportCommand : public BackupCommand {
     std::error_code ignored;
     const fs::path spool_directory =
         is_file ? resolve_output_path(path_).parent_path() : fs::temp_directory_path(ignored);
+    // A file size limit then only fails the write of the scanned keys, which are optional.
+    if (!is_file) ::signal(SIGXFSZ, SIG_IGN);
     Result<ExportSummary> summary;
     bool shares_standard_error = false;
     const auto write_export = [&](std::FILE* file) -> Status {
@@ -271,7 +275,9 @@ class ExportCommand : public BackupCommand {
                                      : write_file_atomically(path_, write_export));
     // This also discards the error message for `completeness`, which would damage the export.
     if (shares_standard_error) std::cerr.setstate(std::ios::failbit);
-    std::cerr << kExportSummaryPrefix << summary->value_count << '\n';
+    std::cerr << "Exported values: " << summary->value_count << '\n';
+    for (const std::string& warning : summary->warnings)
+      std::cerr << "rackpool: warning: " << warning << '\n';
     return summary->completeness;
   }
 
@@ -293,10 +299,8 @@ File create_spool_file() {
   const fs::path directory = fs::temp_directory_path(ignored);
   if (directory.empty()) return {nullptr, std::fclose};
   std::string path = directory / "rackpool-import-XXXXXX";
-  const int descriptor = ::mkostemp(path.data(), O_CLOEXEC);
-  File file(descriptor >= 0 && ::unlink(path.c_str()) == 0 ? ::fdopen(descriptor, "w+") : nullptr,
-            std::fclose);
-  if (file) std::setvbuf(file.get(), nullptr, _IONBF, 0);
+  File file(nullptr, std::fclose);
+  if (create_unnamed_file(path, file)) std::setvbuf(file.get(), nullptr, _IONBF, 0);
   // A file size limit then fails the write instead.
   ::signal(SIGXFSZ, SIG_IGN);
   return file;
@@ -346,14 +350,16 @@ class ImportCommand : public BackupCommand {
     if (is_seekable) RACKPOOL_TRY(verify_export(reader, contents));
     Status status = is_seekable ? import_contents(node, reader, contents)
                                 : import_pipe(node, reader, pool_options.pool_bytes);
-    const std::uint64_t scanned_count = value_count_;
+    const std::uint64_t scanned_count = value_count_ + reserved_records_.get_token_value_count();
     if (status) {
       is_in_amendments_ = true;
       is_seekable ? reader.select_blocks(contents.amendments) : reader.begin_amendments();
-      status = open_import_session(node).and_then(
-          [&](Session session) { return import_section(session, reader, std::nullopt, {}); });
+      status = open_import_session(node).and_then([&](Session session) -> Status {
+        RACKPOOL_TRY(import_section(session, reader, std::nullopt, {}));
+        return reserved_records_.apply_records(session);
+      });
     }
-    if (status && value_count_ == 0 && expired_count_ == 0) {
+    if (status && value_count_ + reserved_records_.get_token_value_count() + expired_count_ == 0) {
       const std::string selection =
           selected_tenant_ ? " of tenant '" + escape_text(*selected_tenant_) + "'" : "";
       return make_error(ErrorCode::not_found,
@@ -379,10 +385,11 @@ class ImportCommand : public BackupCommand {
   }
 
   Status add_scanned_block(std::string_view payload, BackupReader::Position position,
-                           Contents& contents) const {
+                           Contents& contents) {
     while (!payload.empty()) {
       RACKPOOL_ASSIGN(record, take_record(payload));
       ++contents.record_count;
+      if (has_all_tenants_) reserved_records_.add_record(record);
       if (!select_record(record)) continue;
       const std::uint64_t pass = get_pass(record);
       if (pass != kUnplannedPass) ++contents.planned_counts[pass];
@@ -393,7 +400,7 @@ class ImportCommand : public BackupCommand {
     return {};
   }
 
-  Status verify_export(BackupReader& reader, Contents& contents) const {
+  Status verify_export(BackupReader& reader, Contents& contents) {
     BackupReader::Position position = reader.get_position();
     RACKPOOL_TRY(reader.read_section([&](std::string_view payload) {
       return add_scanned_block(payload, std::exchange(position, reader.get_position()), contents);
@@ -515,8 +522,10 @@ class ImportCommand : public BackupCommand {
     return {};
   }
 
-  // Returns whether `record` is imported, and gives it the tenant that it is imported for.
+  // Returns whether `record` is imported as a value, and gives it the tenant that it is imported
+  // for.
   bool select_record(BackupRecord& record) const {
+    if (ReservedImport::is_reserved_tenant(record.key.tenant)) return false;
     if (selected_tenant_ && record.key.tenant != *selected_tenant_) return false;
     if (new_tenant_) record.key.tenant = *new_tenant_;
     return true;
@@ -540,6 +549,7 @@ class ImportCommand : public BackupCommand {
     std::vector<Write> writes;
     while (!payload.empty()) {
       RACKPOOL_ASSIGN(record, take_record(payload));
+      if (has_all_tenants_ && !pass) reserved_records_.add_record(record);
       if (!select_record(record) || (pass && pass != get_pass(record))) continue;
       RACKPOOL_ASSIGN(expiry, detail::Access::convert_to_expiry(session, record.expiry_time));
       if (record.value && expiry) {
@@ -592,6 +602,7 @@ class ImportCommand : public BackupCommand {
   std::uint64_t segment_bytes_ = 0;
   std::atomic<std::uint64_t> value_count_ = 0;
   std::atomic<std::uint64_t> expired_count_ = 0;
+  ReservedImport reserved_records_;
   bool is_in_amendments_ = false;
   std::optional<std::string> selected_tenant_;
   std::optional<std::string> new_tenant_;

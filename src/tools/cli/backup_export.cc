@@ -1,7 +1,5 @@
 #include "tools/cli/backup_export.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -13,6 +11,8 @@
 #include "core/node/access.h"
 #include "core/node/scan_amender.h"
 #include "tools/cli/parallel_sessions.h"
+#include "tools/cli/reserved_records.h"
+#include "tools/cli/scanned_keys.h"
 #include "tools/cli/table.h"
 
 namespace rackpool::cli {
@@ -116,12 +116,6 @@ class RecordSpool {
     return writer_->write_block(payload);
   }
 
-  static Status create_unnamed_file(std::string& path, File& file) {
-    const int descriptor = ::mkostemp(path.data(), O_CLOEXEC);
-    if (descriptor >= 0 && ::unlink(path.c_str()) == 0) file.reset(::fdopen(descriptor, "w+"));
-    return file ? Status() : make_system_error("cannot create " + path);
-  }
-
   Status create_file() {
     RACKPOOL_TRY(create_unnamed_file(path_, file_));
     writer_ = std::make_unique<BackupWriter>(file_.get(), path_);
@@ -187,37 +181,99 @@ class RecordSpool {
   boost::asio::thread_pool file_thread_{1};
 };
 
-ExportSummary scan_values(Node& node, const std::string& tenant, BackupWriter& writer,
-                          const std::stop_token& stop_token) {
-  std::atomic<std::uint64_t> total_count = 0;
-  Status status = run_parallel_sessions(node, [&](SessionThread& thread) -> Status {
+// Writes the scanned section of an export.
+class ScannedSection {
+ public:
+  // One thread's records that are not written yet.
+  struct Part {
     std::string payload;
+    std::string key_payload;
     std::uint64_t value_count = 0;
-    const auto export_value = [&](const ScanEntry& entry) -> Status {
-      if (payload.size() >= kBackupBlockBytes) {
-        if (stop_token.stop_requested()) return make_error(ErrorCode::unavailable);
-        RACKPOOL_TRY(writer.write_block(payload));
-        payload.clear();
+    QuotasByTenant quotas;
+  };
+
+  // `keys` may be null.
+  ScannedSection(QuotaTable quota_table, const std::string& tenant, BackupWriter& writer,
+                 ScannedKeys* keys)
+      : writer_(writer), keys_(keys) {
+    writer.set_header(tenant);
+    if (tenant.empty()) quotas_.emplace(std::move(quota_table));
+  }
+
+  // These two are thread-safe. `expiry_time` is as in BackupRecord.
+  Status add_entry(Part& part, const ScanEntry& entry, std::uint64_t expiry_time) {
+    if (quotas_) quotas_->find_quota(entry, part.quotas);
+    if (entry.key.tenant == kQuotaTenant) return {};
+    if (part.payload.size() >= kBackupBlockBytes) {
+      RACKPOOL_TRY(writer_.write_block(part.payload));
+      part.payload.clear();
+    }
+    append_record({entry.key, entry.value, expiry_time}, part.payload);
+    ++part.value_count;
+    if (keys_ == nullptr) return {};
+    if (part.key_payload.size() >= kBackupBlockBytes)
+      keys_->add_block(std::exchange(part.key_payload, {}));
+    append_record({entry.key, Bytes(), expiry_time}, part.key_payload);
+    return {};
+  }
+  Status finish_part(Part part) {
+    value_count_ += part.value_count;
+    if (quotas_) quotas_->add_quotas(std::move(part.quotas));
+    if (!part.key_payload.empty()) keys_->add_block(std::move(part.key_payload));
+    return part.payload.empty() ? Status() : writer_.write_block(part.payload);
+  }
+
+  [[nodiscard]] std::uint64_t get_value_count() const { return value_count_; }
+
+  Status end_section(ExportSummary& summary) {
+    summary.value_count = value_count_;
+    if (quotas_) {
+      RACKPOOL_ASSIGN(unnamed_count, quotas_->write_records(writer_));
+      if (unnamed_count != 0) {
+        summary.warnings.push_back(concatenate(
+            "the export lacks ", unnamed_count,
+            " own quotas, because the pool has no name of their tenants; set them again with "
+            "'rackpool quota'"));
       }
-      append_record({entry.key, entry.value,
-                     detail::Access::convert_to_unix_time(thread.session, entry.info.expiry)},
-                    payload);
-      ++value_count;
-      return {};
+    }
+    return writer_.write_block("");
+  }
+
+ private:
+  BackupWriter& writer_;
+  ScannedKeys* keys_;
+  std::optional<QuotaExport> quotas_;
+  std::atomic<std::uint64_t> value_count_ = 0;
+};
+
+tl::unexpected<Error> make_empty_error(const std::string& tenant, const Status& completeness) {
+  if (!completeness) return tl::unexpected(completeness.error());
+  return make_error(ErrorCode::not_found,
+                    tenant.empty() ? "nothing was exported: the pool has no values"
+                                   : "nothing was exported: tenant '" + escape_text(tenant) +
+                                         "' has no values; `rackpool tenants` lists the tenants");
+}
+
+Status scan_values(Node& node, const std::string& tenant, ScannedSection& section,
+                   const std::stop_token& stop_token) {
+  return run_parallel_sessions(node, [&](SessionThread& thread) -> Status {
+    ScannedSection::Part part;
+    const auto export_value = [&](const ScanEntry& entry) -> Status {
+      if (stop_token.stop_requested()) return make_error(ErrorCode::unavailable);
+      return section.add_entry(
+          part, entry, detail::Access::convert_to_unix_time(thread.session, entry.info.expiry));
     };
-    Status part_status = thread.scan_part({.tenant = tenant, .reads_values = true}, export_value);
-    total_count += value_count;
-    if (!payload.empty()) RACKPOOL_TRY(writer.write_block(payload));
-    return part_status;
+    Status status = thread.scan_part({.tenant = tenant, .reads_values = true}, export_value);
+    RACKPOOL_TRY(section.finish_part(std::move(part)));
+    return status;
   });
-  return {total_count, std::move(status)};
 }
 
 // Runs `task` with a stop token on another thread, and polls `amender` until it has returned.
 Status run_beside_amender(ScanAmender& amender,
-                          const std::function<void(const std::stop_token&)>& task) {
+                          const std::function<Status(const std::stop_token&)>& task) {
   const std::stop_source stop_source;
-  std::future<void> future = std::async(std::launch::async, task, stop_source.get_token());
+  std::future<Status> future = std::async(std::launch::async, task, stop_source.get_token());
   Result<bool> has_work = true;
   while (has_work && future.wait_for(*has_work ? 0ms : 1ms) == std::future_status::timeout)
     has_work = amender.poll();
@@ -226,8 +282,7 @@ Status run_beside_amender(ScanAmender& amender,
     stop_source.request_stop();
     return tl::unexpected(has_work.error());
   }
-  future.get();
-  return {};
+  return future.get();
 }
 
 // The amender does not see plain erases, so without this an export would hold every key that was
@@ -240,56 +295,54 @@ Status mark_erased_amendments(Node& node, ScanAmender& amender, std::list<Record
     RecordSpool& spool = spools.back();
     max_bytes = spool.get_total_bytes() / 2;
     spools.emplace_back(spool_directory);
-    Status status;
     RACKPOOL_TRY(run_beside_amender(amender, [&](const std::stop_token& stop_token) {
-      status = spool.mark_erased_records(node, stop_token);
+      return spool.mark_erased_records(node, stop_token);
     }));
-    RACKPOOL_TRY(status);
   }
   return {};
 }
 
-// `amender` adds its records to the last of `spools`.
-Result<ExportSummary> scan_beside_amender(Node& node, const std::string& tenant,
-                                          BackupWriter& writer, ScanAmender& amender,
-                                          std::list<RecordSpool>& spools,
-                                          const std::filesystem::path& spool_directory) {
-  RACKPOOL_TRY(amender.start());
-  ExportSummary summary;
-  RACKPOOL_TRY(run_beside_amender(amender, [&](const std::stop_token& stop_token) {
-    summary = scan_values(node, tenant, writer, stop_token);
-  }));
-  if (summary.completeness || has_error(summary.completeness, ErrorCode::corrupt))
-    RACKPOOL_TRY(mark_erased_amendments(node, amender, spools, spool_directory));
-  for (const Status& status : {amender.finish(), summary.completeness}) {
-    if (!has_error(status, ErrorCode::corrupt)) RACKPOOL_TRY(status);
-    if (!status) summary.completeness = status;
-  }
-  return summary;
+// Only a scan or an amender that has reached its end fails with `corrupt`.
+Status accept_damage(const Status& status, ExportSummary& summary) {
+  if (!has_error(status, ErrorCode::corrupt)) return status;
+  if (summary.completeness) summary.completeness = status;
+  return {};
 }
 
 }  // namespace
 
 Result<ExportSummary> export_values(Node& node, const std::string& tenant, BackupWriter& writer,
                                     const std::filesystem::path& spool_directory) {
-  writer.set_header(tenant);
   RACKPOOL_ASSIGN(session, node.open_session());
+  RACKPOOL_ASSIGN(quota_table, load_quota_table(session));
+  ScannedKeys keys(spool_directory);
+  ScannedSection section(std::move(quota_table), tenant, writer, &keys);
   std::list<RecordSpool> spools;
   spools.emplace_back(spool_directory);
   ScanAmender amender(session, tenant, [&](Key key, std::optional<Bytes> value, ExpiryTime expiry) {
     return spools.back().add_record(
         {key, value, detail::Access::convert_to_unix_time(session, expiry)});
   });
-  RACKPOOL_ASSIGN(summary,
-                  scan_beside_amender(node, tenant, writer, amender, spools, spool_directory));
-  if (summary.value_count == 0 && std::ranges::none_of(spools, &RecordSpool::has_values)) {
-    RACKPOOL_TRY(summary.completeness);
-    return make_error(ErrorCode::not_found,
-                      tenant.empty() ? "nothing was exported: the pool has no values"
-                                     : "nothing was exported: tenant '" + escape_text(tenant) +
-                                           "' has no values; `rackpool tenants` lists the tenants");
+  RACKPOOL_TRY(amender.start());
+  ExportSummary summary;
+  // The erased keys precede the other amendments, so that an import frees their space first.
+  RACKPOOL_TRY(run_beside_amender(amender, [&](const std::stop_token& stop_token) -> Status {
+    RACKPOOL_TRY(accept_damage(scan_values(node, tenant, section, stop_token), summary));
+    if (section.get_value_count() == 0) return {};
+    RACKPOOL_TRY(section.end_section(summary));
+    return keys.write_erased_keys(node, writer, stop_token);
+  }));
+  if (const Status& status = keys.get_file_status(); !status) {
+    summary.warnings.push_back("the export can hold keys that were erased during it: " +
+                               status.error().message);
   }
-  RACKPOOL_TRY(writer.write_block(""));
+  RACKPOOL_TRY(mark_erased_amendments(node, amender, spools, spool_directory));
+  RACKPOOL_TRY(accept_damage(amender.finish(), summary));
+  if (section.get_value_count() == 0) {
+    if (std::ranges::none_of(spools, &RecordSpool::has_values))
+      return make_empty_error(tenant, summary.completeness);
+    RACKPOOL_TRY(section.end_section(summary));
+  }
   for (RecordSpool& spool : spools) RACKPOOL_TRY(spool.copy_records(writer));
   RACKPOOL_TRY(writer.write_block(""));
   RACKPOOL_TRY(writer.synchronise_file());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "rackpool/node.h"
 #include "tools/cli/backup_format.h"
@@ -12,11 +13,13 @@ struct ExportSummary {
   std::uint64_t value_count = 0;
   // Fails with `corrupt` if damaged values were left out.
   Status completeness;
+  // Each names something else that the export lacks, apart from values.
+  std::vector<std::string> warnings;
 };
 
 // The export holds all or none of each atomic publish. An empty `tenant` selects every tenant.
-// Amendments wait in a temporary file in `spool_directory` until the scan has ended. Fails with
-// `not_found`, and leaves the export unfinished, if there is no value.
+// Amendments and the scanned keys wait in temporary files in `spool_directory` until the scan has
+// ended. Fails with `not_found`, and leaves the export unfinished, if there is no value.
 [[nodiscard]] Result<ExportSummary> export_values(Node& node, const std::string& tenant,
                                                   BackupWriter& writer,
                                                   const std::filesystem::path& spool_directory);

@@ -1,5 +1,6 @@
 #include "tools/cli/backup_format.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -35,36 +36,32 @@ std::uint64_t compute_checksum(std::string_view payload, std::uint64_t previous_
   return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_checksum);
 }
 
-// Earlier releases appended their summary line to an export that was also their standard error.
-// Returns the size of that line at the start of `text`, or 0.
-std::size_t measure_summary_line(std::string_view text) {
-  if (!text.starts_with(kExportSummaryPrefix)) return 0;
-  const std::size_t end = text.find_first_not_of("0123456789", kExportSummaryPrefix.size());
-  return end != std::string_view::npos && text[end] == '\n' ? end + 1 : 0;
-}
-
 // The rest of a block device's capacity may follow an export, also in a pipe or a copy, which then
-// ends with a whole sector. A second export may not, at any offset, since its values would be
-// ignored.
+// ends with a whole sector. So may lines of text, from a command whose standard error was appended
+// to the file. A second export may not, at any offset, since its values would be ignored.
 // Advances `offset`, the position in `file`, by the bytes that it reads.
 bool has_valid_remainder(std::FILE* file, std::uint64_t& offset) {
   constexpr std::uint64_t kSectorBytes = 512;
   if (struct stat status{}; ::fstat(::fileno(file), &status) == 0 && S_ISBLK(status.st_mode))
     return true;
   std::string buffer(kBackupBlockBytes, 0);
-  std::uint64_t export_bytes = offset;
   // Keeps the end of the previous chunk, since a read may split kMagic.
   std::string search_window;
   while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), file)) {
-    if (offset == export_bytes) export_bytes += measure_summary_line({buffer.data(), size});
     if (search_window.append(buffer, 0, size).find(kMagic) != std::string::npos) return false;
     search_window.erase(0, search_window.size() - std::min(search_window.size(), kMagic.size()));
     offset += size;
   }
-  return offset == export_bytes || offset % kSectorBytes == 0;
+  return search_window.empty() || search_window.ends_with('\n') || offset % kSectorBytes == 0;
 }
 
 }  // namespace
+
+Status create_unnamed_file(std::string& path, File& file) {
+  const int descriptor = ::mkostemp(path.data(), O_CLOEXEC);
+  if (descriptor >= 0 && ::unlink(path.c_str()) == 0) file.reset(::fdopen(descriptor, "w+"));
+  return file ? Status() : make_system_error("cannot create " + path);
+}
 
 void append_record(const BackupRecord& record, std::string& payload) {
   const Bytes value = record.value.value_or(Bytes());

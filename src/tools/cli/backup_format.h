@@ -12,6 +12,8 @@
 // The amendments override the scanned records, in order; see core/node/scan_amender.h. One with a
 // value size of 2^32 - 1 erases its key. Version 1 has no amendment section.
 //
+// The records of the tenants of reserved_records.h hold tokens and quotas.
+//
 // A checksum covers the payload and the previous checksum, so a lost or moved block is detected.
 #pragma once
 
@@ -32,11 +34,11 @@ namespace rackpool::cli {
 
 using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
+// `path` ends with XXXXXX, and receives the name that the file had.
+[[nodiscard]] Status create_unnamed_file(std::string& path, File& file);
+
 // A payload is complete once it has this size.
 inline constexpr std::size_t kBackupBlockBytes = 256 << 10;
-
-// Of the line that `export` prints to standard error. The value count follows.
-inline constexpr std::string_view kExportSummaryPrefix = "Exported values: ";
 
 struct BackupRecord {
   Key key;

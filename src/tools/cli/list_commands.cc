@@ -7,9 +7,9 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
-#include "services/gateway/tokens.h"
 #include "tools/cli/image_nodes.h"
 #include "tools/cli/parallel_sessions.h"
+#include "tools/cli/reserved_records.h"
 #include "tools/cli/settings_options.h"
 #include "tools/cli/table.h"
 
@@ -117,7 +117,8 @@ Result<UsageByTenant> count_values(Node& node) {
     return {};
   };
   RACKPOOL_TRY(run_parallel_sessions(node, count_part));
-  totals.erase(std::string(gateway::kTokenTenant));
+  std::erase_if(totals,
+                [](const auto& pair) { return ReservedImport::is_reserved_tenant(pair.first); });
   return totals;
 }
 

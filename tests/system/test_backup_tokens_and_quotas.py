@@ -1,0 +1,76 @@
+"""An export of all tenants carries tokens and own quotas, and an import undoes no revocation."""
+
+import hashlib
+import json
+
+import pytest
+
+
+def create_token(rack, tenant="acme"):
+    password = rack.run_command("token", "create", tenant=tenant).stdout.strip()
+    return hashlib.sha256(password).hexdigest()[:12]
+
+
+def list_tokens(rack, tenant="acme"):
+    return rack.run_command("token", "list", tenant=tenant).stdout.decode().split()
+
+
+def export_all_tenants(rack):
+    return rack.run_command("export", "--all-tenants", "-").stdout
+
+
+def import_all_tenants(rack, backup):
+    return rack.run_command("import", "--all-tenants", "-", input=backup).stderr
+
+
+def get_quota(rack, tenant):
+    return json.loads(rack.run_command("quota", "--json", tenant=tenant).stdout)
+
+
+@pytest.mark.parametrize("revokes_all", [False, True])
+def test_import_restores_no_revoked_token_and_keeps_later_ones(make_rack, revokes_all):
+    rack = make_rack(1, "32MiB")
+    revoked_id, other_id = create_token(rack), create_token(rack, "other")
+    backup = export_all_tenants(rack)
+    rack.run_command("token", "revoke", *([] if revokes_all else [revoked_id]), tenant="acme")
+    later_id = create_token(rack)
+    messages = import_all_tenants(rack, backup)
+    assert (list_tokens(rack), list_tokens(rack, "other")) == ([later_id], [other_id])
+    assert f"Skipped revoked token {revoked_id} of tenant 'acme'" in messages
+    assert "Restored token" not in messages
+
+
+def test_new_pool_lists_its_restored_tokens_and_learns_of_revocations(make_rack, tmp_path):
+    source, target = make_rack(1, "32MiB"), make_rack(1, "32MiB")
+    token_ids = [create_token(source) for _ in range(3)]
+    older_backup = export_all_tenants(source)
+    source.run_command("token", "revoke", token_ids[0], tenant="acme")
+    source.run_command("export", "--all-tenants", tmp_path / "backup")
+    messages = target.run_command("import", "--all-tenants", tmp_path / "backup").stderr
+    assert list_tokens(target) == token_ids[1:]
+    assert [f"Restored token {token_id} of tenant 'acme'" in messages
+            for token_id in token_ids] == [False, True, True]
+    target.run_command("token", "revoke", token_ids[1], tenant="acme")
+    import_all_tenants(target, older_backup)
+    assert list_tokens(target) == token_ids[2:]
+
+
+def test_import_restores_own_quotas(make_rack):
+    source, target = make_rack(1, "32MiB"), make_rack(1, "32MiB")
+    source.put_value("key", b"value", tenant="acme")
+    source.run_command("quota", tenant="acme", size="2MiB")
+    source.run_command("quota", tenant="empty", keys=7)
+    source.run_command("quota", tenant="reset", keys=7)
+    source.run_command("quota", "--reset", tenant="reset")
+    export = source.run_command("export", "--all-tenants", "-")
+    assert export.stderr == "Exported values: 1\n"
+    assert "Restored the quota of tenant 'empty'" in import_all_tenants(target, export.stdout)
+    assert get_quota(target, "acme")["max_bytes"] == 2 << 20
+    assert get_quota(target, "empty")["max_key_count"] == 7
+    assert not get_quota(target, "reset")["has_own_key_limit"]
+    tenants = json.loads(target.run_command("tenants", "--json").stdout)
+    assert [entry["tenant"] for entry in tenants] == ["acme"]
+
+    unlimited_rack = make_rack(1, "32MiB", tenant_quota_percent=100)
+    assert "Skipped the quota of tenant 'acme'" in import_all_tenants(unlimited_rack, export.stdout)
+    assert unlimited_rack.get_value("key", tenant="acme") == b"value"
