@@ -1,7 +1,6 @@
 // Known issues. The assertion inside each EXPECT_NONFATAL_FAILURE is expected to fail.
 #include <gtest/gtest-spi.h>
 
-#include "core/index/key_reservation.h"
 #include "core/node/access.h"
 #include "core/node/pool_resize.h"
 #include "core/node/session_state.h"
@@ -12,15 +11,6 @@ namespace {
 
 class KnownIssueTest : public RackFixture {
  protected:
-  void start_nodes(Duration renew_deadline) {
-    create_rack({.application_count = 0, .renew_deadline = renew_deadline});
-    for (const std::uint32_t id : {0, 1}) {
-      nodes_.push_back(join_node(id));
-      sessions_.push_back(get_or_throw(nodes_.back().open_session()));
-      get_member(id).port.register_thread();
-    }
-  }
-
   Member& get_member(std::size_t index) {
     return detail::Access::get_state(sessions_[index]).get_member();
   }
@@ -28,29 +18,6 @@ class KnownIssueTest : public RackFixture {
   std::vector<Node> nodes_;
   std::vector<Session> sessions_;
 };
-
-TEST_F(KnownIssueTest, ReservationOfManyKeysDelaysNoUnrelatedKey) {
-  start_nodes(4s);
-  const auto make_reservation = [](Member& member) {
-    return KeyReservation(member.port, member.layout, member.membership.get_sections(),
-                          member.signals);
-  };
-  KeyReservation reservation = make_reservation(get_member(0));
-  std::uint64_t filter = 0;
-  for (std::size_t index = 0; index < kMaxAtomicWriteCount; ++index) {
-    filter |= reservation.make_key_filter(
-        Probe(get_member(0).layout, ObjectKind::value, {"tenant", std::to_string(index)}));
-  }
-  ASSERT_TRUE(reservation.try_reserve(filter, kAllOnes));
-  const auto is_reserved = [&] {
-    return make_reservation(get_member(1)).has_active_filter(filter);
-  };
-  ASSERT_TRUE(wait_until(is_reserved));
-  for (int index = 0; index < 16; ++index)
-    ASSERT_THAT(sessions_[1].put({"tenant", "unrelated-" + std::to_string(index)}, {}), IsOk());
-  // The puts have waited until the reservation expired.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reserved()), "is_reserved");
-}
 
 TEST_F(KnownIssueTest, NodeOfAGrownRackRenewsLessOftenThanEachTick) {
   const PoolOptions options{.pool_bytes = 64 * kMebibyte, .node_count = 16, .renew_deadline = 30s};

@@ -1,13 +1,38 @@
 // Decides whether the keys that two passes over a batch of lookups miss were absent between them.
 //
-// An erase loads its key's slot, raises the key's stripe, and then empties the slot. So if a key is
-// inserted and erased between two passes, its stripe rises between them too.
+// An erase loads its key's slot, raises the key's stripe and an erase stripe of its tenant, and
+// then empties the slot. So if a key is inserted and erased between two passes, both rise between
+// them.
 #pragma once
 
 #include "core/index/index_reader.h"
 #include "core/index/transaction_table.h"
 
 namespace rackpool {
+
+// Tells from two loads of the stripes which keys cannot have been erased between them. It refers to
+// its arguments.
+class EraseDetector {
+ public:
+  EraseDetector(const Port& port, const Layout& layout, const OverwriteStripes& earlier,
+                const OverwriteStripes& later);
+
+  [[nodiscard]] bool may_have_erased(const Key& key);
+
+ private:
+  const Layout& layout_;
+  const OverwriteStripes& earlier_;
+  const OverwriteStripes& later_;
+  const bool is_read_only_;
+  KeyHasher hasher_;
+  // Of the last key.
+  std::optional<std::string_view> tenant_;
+  bool may_tenant_have_erased_ = false;
+};
+
+// Loads the stripes for an EraseDetector, and repairs those that have lost their memory.
+[[nodiscard]] OverwriteStripes load_erase_stripes(Port& port, const Layout& layout,
+                                                  Runtime& runtime);
 
 // It loads the stripes only after a pass with an absent key.
 class AbsenceValidator {
@@ -16,7 +41,7 @@ class AbsenceValidator {
     valid,
     // The two passes miss different keys.
     changed,
-    // The stripe of an absent key may have risen, perhaps for another key.
+    // The stripes of an absent key may have risen, perhaps for another key.
     unconfirmed,
   };
 

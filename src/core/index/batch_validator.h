@@ -2,7 +2,8 @@
 //
 // A pass that has seen a part of one has read a key after a commit during the pass. So:
 //
-// 1. The commit count has risen, or the pass has met the transaction's pending marker.
+// 1. The commit count and a commit stripe of the key's tenant have risen, or the pass has met the
+//    transaction's pending marker.
 // 2. That key has an atomic version that the previous pass did not find, or its atomic version has
 //    been overwritten during the pass.
 // 3. In the second case the overwrite count and the key's stripe have risen, and the key is absent
@@ -35,6 +36,10 @@ class BatchValidator {
   BatchValidator(Port& port, const Layout& layout, Runtime& runtime,
                  std::span<const Lookup> lookups, const TransactionTrace& first_pass);
 
+  // The tenants whose commits can invalidate a pass.
+  [[nodiscard]] TenantFilter get_tenants() const { return tenants_; }
+  // Call it before a pass, so that commits since the previous one do not invalidate it.
+  void reload_commit_stripes();
   [[nodiscard]] bool validate_pass(const TransactionTrace& pass);
 
  private:
@@ -48,9 +53,12 @@ class BatchValidator {
   std::span<const Lookup> lookups_;
   TransactionTrace previous_pass_;
   std::uint64_t pass_count_ = 0;
+  TenantFilter tenants_ = 0;
   OverwriteStripes stripes_{};
-  // For each stripe, a hash of the versions of its keys.
-  OverwriteStripes digests_{};
+  // The latest that were loaded before the next pass.
+  OverwriteStripes commit_stripes_{};
+  // For each key stripe, a hash of the versions of its keys.
+  KeyStripes digests_{};
 };
 
 }  // namespace rackpool

@@ -63,11 +63,10 @@ void IndexWriter::grow_scratch(std::size_t commit_count) {
   attempts_.reserve(count);
   changes_.reserve(count);
   evictions_.reserve(std::min(count, kMaxAtomicWriteCount));
-  overwritten_hashes_.reserve(count);
   steps_.reserve(count);
   last_steps_.reserve(2 * count);
   first_commits_.reserve(count);
-  operations_.reserve(2 * count);
+  operations_.reserve(3 * count + 1);
   lines_.resize(2 * kMaxLevelCount * count);
   words_.resize(kMaxKeySlotCount * count);
   loads_.resize(count);
@@ -220,29 +219,42 @@ bool IndexWriter::is_key_lost(const Attempt& attempt) const {
   return attempt.is_insert() ? plan_insert(attempt, is_atomic) : Outcome::planned;
 }
 
+void IndexWriter::plan_increments(const Attempt& attempt) {
+  const Commit& commit = *attempt.commit;
+  const TransactionTable table(port_, layout_);
+  if (attempt.replaces_atomic_version && RACKPOOL_MUTANT(skip_overwrite_count)) return;
+  operations_.push_back(table.make_key_stripe_increment(commit.probe.hash));
+  if (attempt.replaces_atomic_version && !std::exchange(has_counted_overwrite_, true))
+    operations_.push_back(table.make_overwrite_increment());
+  const std::string_view name = commit.probe.key.tenant;
+  if (!commit.is_value_erase() || std::exchange(counted_tenant_, name) == name) return;
+  const TenantSignature tenant(layout_, name);
+  operations_.push_back(table.make_tenant_stripe_increment(
+      OverwriteStripes::get_first_erase_stripe(tenant) + tenant.select_bit(reserved_tenants_)));
+}
+
 [[gnu::always_inline]] inline void IndexWriter::plan_changes(bool may_abort, bool is_atomic) {
   changes_.clear();
-  overwritten_hashes_.clear();
   operations_.clear();
+  has_counted_overwrite_ = false;
+  counted_tenant_.reset();
   insert_conflict_count_ = 0;
   budget_.reset_timer();
   std::size_t conflict_count = 0;
+  // The loads may have waited for a failover.
+  const bool is_late = !attempts_.empty() && is_past_deadline(*attempts_[0].commit);
   for (Attempt& attempt : attempts_) {
     Commit& commit = *attempt.commit;
     commit.unlinked = {};
-    commit.outcome =
-        conflict_count < kMaxPlanningConflictCount && (is_atomic || !budget_.is_exhausted())
-            ? plan_change(attempt, may_abort, is_atomic)
-            : Outcome::retry;
+    commit.outcome = !is_late && conflict_count < kMaxPlanningConflictCount &&
+                             (is_atomic || !budget_.is_exhausted())
+                         ? plan_change(attempt, may_abort, is_atomic)
+                         : Outcome::retry;
     if (commit.outcome == Outcome::retry) ++conflict_count;
     if (commit.outcome != Outcome::planned) continue;
     commit.outcome = Outcome::retry;
-    if (attempt.replaces_atomic_version) {
-      overwritten_hashes_.push_back(commit.probe.hash);
-    } else if (commit.is_value_erase()) {
-      operations_.push_back(
-          TransactionTable(port_, layout_).make_stripe_increment(commit.probe.hash));
-    }
+    if (!is_atomic && (attempt.replaces_atomic_version || commit.is_value_erase()))
+      plan_increments(attempt);
     const PoolOffset offset = attempt.get_slot_offset(attempt.position);
     Slot word = commit.object.is_empty() ? Slot(layout_.get_empty_word(offset)) : commit.object;
     if (attempt.is_insert() && !is_atomic) word = word.to_tentative();
@@ -279,13 +291,9 @@ void IndexWriter::check_conditions(std::span<Commit* const> commits) {
 void IndexWriter::plan_batch(std::span<Commit* const> commits, bool may_abort) {
   load_keys(commits);
   plan_changes(may_abort, false);
-  if (RACKPOOL_MUTANT(skip_overwrite_count)) overwritten_hashes_.clear();
-  if (!overwritten_hashes_.empty()) [[unlikely]] {
-    TransactionTable(port_, layout_).count_overwrites(overwritten_hashes_);
-  }
 }
 
-void IndexWriter::commit_counted_erases(Appender& appender) {
+void IndexWriter::commit_counted_changes(Appender& appender) {
   // On several devices, one ordered request would take a round trip for each change of shard.
   if (port_.has_shards()) {
     port_.execute_unordered(operations_);
@@ -303,7 +311,7 @@ void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_ab
   if (operations_.empty()) [[likely]] {
     appender.commit(changes_);
   } else {
-    commit_counted_erases(appender);
+    commit_counted_changes(appender);
   }
   // The winners of all lost races are loaded in one round trip.
   std::byte* output = prefixes_.data();
@@ -353,7 +361,12 @@ Outcome IndexWriter::try_commit_transaction(std::span<Commit* const> commits, bo
   for (const Commit* commit : commits) {
     if (commit->outcome != Outcome::retry) return commit->outcome;
   }
-  if (changes_.size() != commits.size() || !transaction_.claim_descriptor(epoch, is_urgent))
+  boost::container::static_vector<TenantSignature, kMaxAtomicWriteCount> tenants;
+  visit_tenants(
+      layout_, commits, [](const Commit* commit) { return commit->probe.key.tenant; },
+      [&](const TenantSignature& tenant) { tenants.push_back(tenant); });
+  if (changes_.size() != commits.size() ||
+      !transaction_.claim_descriptor(epoch, is_urgent, {tenants.data(), tenants.size()}))
     return Outcome::retry;
 
   bool should_commit = transaction_.place_markers(changes_, evictions_);

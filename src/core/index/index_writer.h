@@ -109,6 +109,16 @@ class IndexWriter {
   [[nodiscard]] bool supersedes_writes() const { return supersedes_writes_; }
   // Afterwards a key with a placeholder no longer has the expected version kAbsent.
   void enable_placeholders() { sees_placeholders_ = true; }
+  // Later erases avoid the erase stripes of `tenants`, unless they belong to one of those.
+  void set_reserved_tenants(TenantFilter tenants) { reserved_tenants_ = tenants; }
+  // From `deadline` on, each attempt ends with `retry`, except an erase of an expired version.
+  void set_commit_deadline(TimePoint deadline) { commit_deadline_ = deadline; }
+  [[nodiscard]] bool is_past_deadline() const {
+    return commit_deadline_ != TimePoint::max() && runtime_.get_time() >= commit_deadline_;
+  }
+  [[nodiscard]] bool is_past_deadline(const Commit& commit) const {
+    return !commit.needs_expired_version && is_past_deadline();
+  }
   // As Transaction::take_pause.
   [[nodiscard]] bool take_pause() { return transaction_.take_pause(); }
 
@@ -170,9 +180,10 @@ class IndexWriter {
   // Fills `attempts_`, in two round trips.
   void load_keys(std::span<Commit* const> commits);
   // Keeps the attempts that need a change, and fills `changes_` with one for each of them. Sets the
-  // outcome of the others. Fills `operations_` with the stripe increments of the erases that
-  // `overwritten_hashes_` omits.
+  // outcome of the others. Unless `is_atomic`, fills `operations_` with the increments of the
+  // counts and stripes that must precede the changes.
   void plan_changes(bool may_abort, bool is_atomic);
+  void plan_increments(const Attempt& attempt);
   // With the outcome `planned`, both set `attempt.position`.
   Commit::Outcome plan_change(Attempt& attempt, bool may_abort, bool is_atomic);
   Commit::Outcome plan_insert(Attempt& attempt, bool is_atomic);
@@ -187,10 +198,9 @@ class IndexWriter {
   // Empties one of the slots in `page_positions`, or leaves that to the transaction if `is_atomic`.
   Commit::Outcome displace_page(Attempt& attempt, PositionMask page_positions, bool is_atomic);
 
-  // Loads and plans `commits`, and counts the atomic versions that they replace.
   void plan_batch(std::span<Commit* const> commits, bool may_abort);
-  // Executes the stripe increments in `operations_`, and then `changes_`.
-  void commit_counted_erases(Appender& appender);
+  // Executes the increments in `operations_`, and then `changes_`.
+  void commit_counted_changes(Appender& appender);
   // The stages of `try_commit_in_order`. The first fills `steps_` and `first_commits_`, and the
   // second places the tentative slots. The third returns the number of waves.
   void link_repeated_keys(std::span<Commit* const> commits);
@@ -213,6 +223,8 @@ class IndexWriter {
   PoolClock& clock_;
   bool supersedes_writes_;
   bool sees_placeholders_ = false;
+  TenantFilter reserved_tenants_ = 0;
+  TimePoint commit_deadline_ = TimePoint::max();
   const DamageReporter& damage_;
   // An import may set it before the first commit.
   const std::optional<InsertPlan>& insert_plan_;
@@ -225,7 +237,10 @@ class IndexWriter {
   LevelState levels_;
   std::size_t insert_conflict_count_ = 0;
   boost::container::static_vector<Slot, kPairSlotCount> damaged_slots_;
-  std::vector<std::uint64_t> overwritten_hashes_;
+  // Whether `operations_` raises the overwrite count, and the last tenant whose erase stripe it
+  // raises.
+  bool has_counted_overwrite_ = false;
+  std::optional<std::string_view> counted_tenant_;
   std::vector<Attempt> attempts_;
   std::vector<WordOperation> changes_;
   // Each empties the page's slot that one of a transaction's `changes_` takes.

@@ -1,17 +1,18 @@
 // Lets a writer that keeps losing races for its keys, as one on a slow link does, make the other
 // writers of those keys wait for it. It affects only progress.
 //
-// The rack has one reservation word: Bloom filters of the keys and of their tenants, and the low
-// bits of the last epoch at which it applies. Dozens of keys saturate the first filter, but not the
-// second. Each node loads the word with its signals, so a commit reads only private memory, and the
-// reservation of a dead writer expires.
+// The rack has one reservation word: the summary of a KeyFilter, and the low bits of the last epoch
+// at which it applies. Each node loads the word with its signals, so the reservation of a dead
+// writer expires, and a commit outside the summary reads only private memory. The other commits
+// load the filter's words, once for each reservation.
 #pragma once
 
 #include <algorithm>
 #include <bit>
 
 #include "core/index/index_writer.h"
-#include "core/index/slot.h"
+#include "core/index/key_filter.h"
+#include "core/index/overwrite_stripes.h"
 #include "core/membership/signal_board.h"
 
 namespace rackpool {
@@ -19,9 +20,6 @@ namespace rackpool {
 // One thread's access to the reservation word, for one commit after another.
 class KeyReservation {
  public:
-  // A filter with this bit also makes each erase of a value wait, whatever its key.
-  static constexpr std::uint64_t kAllErasesBit = std::uint64_t{1} << 31;
-
   KeyReservation(Port& port, const Layout& layout, const SectionTable& sections,
                  const SignalBoard& signals)
       : port_(port),
@@ -31,29 +29,23 @@ class KeyReservation {
         signals_(signals),
         max_tick_count_(layout.parameters.renew_deadline / layout.parameters.tick_interval) {}
 
-  // Every tenant has the same number of bits, so one's bits contain another's only if they are
-  // equal.
-  [[nodiscard]] std::uint64_t make_key_filter(const Probe& probe) const {
-    std::uint64_t filter = 0;
-    for (std::uint64_t hash = hash_tenant(layout_, probe.key.tenant);
-         std::popcount(filter) < kBitsPerTenant;) {
-      hash = mix_bits(hash + 1);
-      filter |= std::uint64_t{1} << (kKeyFilterBits + hash % kTenantFilterBits);
+  // `filter` is a summary, or zero. It may take a round trip.
+  [[nodiscard]] bool contains_commit(std::uint64_t filter, const Commit& commit) {
+    if (filter == 0 || !TenantSignature(layout_, commit.probe.key.tenant)
+                            .is_in_filter(KeyFilter::get_tenants(filter)))
+      return false;
+    if ((filter & KeyFilter::kAllErasesBit) != 0 && commit.is_value_erase()) return true;
+    if (!KeyFilter::contains_key(filter, commit.probe)) return false;
+    if (const std::uint64_t word = signals_.get_value(Signal::key_reservation);
+        std::exchange(loaded_word_, word) != word) {
+      port_.load_words(get_key_filter_offset(layout_), words_);
+      // A writer that has lost the race for the reservation word may have changed them.
+      if (!KeyFilter::matches_summary(words_, filter)) words_.fill(kAllOnes);
     }
-    for (int shift = 16; shift < 36; shift += 5)
-      filter |= std::uint64_t{1} << (probe.hash >> shift) % std::countr_zero(kAllErasesBit);
-    return filter;
-  }
-  [[nodiscard]] bool contains_key(std::uint64_t filter, const Probe& probe) const {
-    return filter != 0 && (make_key_filter(probe) & ~filter) == 0;
+    return KeyFilter::contains_key(words_, commit.probe);
   }
 
-  [[nodiscard]] bool contains_commit(std::uint64_t filter, const Commit& commit) const {
-    return ((filter & kAllErasesBit) != 0 && commit.is_value_erase()) ||
-           contains_key(filter, commit.probe);
-  }
-
-  // Returns the filter of the keys that another writer has reserved, or zero.
+  // Returns the summary of the filter that another writer has reserved, or zero.
   [[nodiscard]] std::uint64_t get_foreign_filter() {
     const std::uint64_t word = signals_.get_value(Signal::key_reservation);
     if (word == 0 || word == own_word_ || is_held()) return 0;
@@ -69,6 +61,23 @@ class KeyReservation {
   [[nodiscard]] bool is_held() const { return !is_released_ && is_active(own_word_); }
 
   // Fails if another reservation is active. It lasts for at most `renew_deadline`.
+  [[nodiscard]] bool try_reserve(const KeyFilter& filter, std::uint64_t tick_count) {
+    if (is_active(port_.load_word(offset_))) return false;
+    // Control words accept only atomics, so each is set by adding a difference.
+    KeyFilter::Words previous_words;
+    port_.load_words(get_key_filter_offset(layout_), previous_words);
+    const KeyFilter::Words words = filter.make_words();
+    std::array<WordOperation, std::tuple_size_v<KeyFilter::Words>> additions;
+    for (std::size_t index = 0; index < additions.size(); ++index) {
+      additions[index] = {WordOperation::Kind::fetch_add,
+                          get_key_filter_offset(layout_) + index * kWordBytes,
+                          words[index] - previous_words[index]};
+    }
+    port_.execute(additions);
+    return try_reserve(filter.get_summary(), tick_count);
+  }
+  // The same for a summary alone. Without its words, it reserves each key that the summary
+  // contains.
   [[nodiscard]] bool try_reserve(std::uint64_t filter, std::uint64_t tick_count) {
     const std::uint64_t previous = port_.load_word(offset_);
     if (is_active(previous)) return false;
@@ -87,15 +96,12 @@ class KeyReservation {
   }
 
  private:
-  static constexpr int kKeyFilterBits = 32;
-  static constexpr int kTenantFilterBits = 14;
-  static constexpr int kBitsPerTenant = 5;
-  static constexpr int kEpochBits = 64 - kKeyFilterBits - kTenantFilterBits;
+  static constexpr int kEpochBits = 64 - KeyFilter::kSummaryBits;
   static constexpr std::uint64_t kEpochMask = (std::uint64_t{1} << kEpochBits) - 1;
   static_assert(kMaxLagEpochs < kEpochMask / 2);
 
   struct Fields {
-    std::uint64_t filter : kKeyFilterBits + kTenantFilterBits;
+    std::uint64_t filter : KeyFilter::kSummaryBits;
     std::uint64_t last_epoch : kEpochBits;
   };
 
@@ -128,6 +134,9 @@ class KeyReservation {
   // The last word that this thread has tried to clear.
   std::uint64_t cleared_word_ = 0;
   bool is_released_ = true;
+  // A reservation word, and the words of its filter.
+  std::uint64_t loaded_word_ = 0;
+  KeyFilter::Words words_{};
 };
 
 }  // namespace rackpool

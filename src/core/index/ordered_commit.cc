@@ -113,11 +113,14 @@ void IndexWriter::execute_wave(std::size_t wave, Appender& appender) {
 void IndexWriter::try_commit_in_order(std::span<Commit* const> commits, Appender& appender) {
   link_repeated_keys(commits);
   plan_batch(first_commits_, /*may_abort=*/false);
+  if (!operations_.empty()) port_.execute_unordered(operations_);
   prepare_steps(appender);
   const std::size_t wave_count = assign_waves();
   if (wave_count > 1) budget_.start_timer();
-  for (std::size_t wave = 0; wave < wave_count && (wave == 0 || !budget_.is_exhausted()); ++wave)
+  for (std::size_t wave = 0; wave < wave_count; ++wave) {
+    if (wave != 0 && (budget_.is_exhausted() || is_past_deadline())) break;
     execute_wave(wave, appender);
+  }
   operations_.clear();
   for (const Step& step : steps_) {
     if (!step.is_tentative) continue;

@@ -2,7 +2,7 @@
 //
 // A descriptor is a line with its status and one acknowledgement for each follower, and then its
 // entries. The first descriptor is never used for a transaction. Its first line holds the change
-// counts, its second the pause word and the followers, and the others the overwrite stripes.
+// counts, its second the pause word and the followers, and the others the key stripes.
 #pragma once
 
 #include <array>
@@ -29,12 +29,10 @@ struct ChangeCounts {
   return later != earlier || later < kMinChangeCount;
 }
 
-// Each stripe is an overwrite count of the keys whose hash selects it. It also rises before
-// each erase of a value, for AbsenceValidator.
-using OverwriteStripes =
-    std::array<std::uint64_t, (kTransactionBytes - 2 * kLineBytes) / kWordBytes>;
+// See overwrite_stripes.h.
+using KeyStripes = std::array<std::uint64_t, (kTransactionBytes - 2 * kLineBytes) / kWordBytes>;
 [[nodiscard]] constexpr std::size_t get_stripe_index(std::uint64_t key_hash) {
-  return key_hash % std::tuple_size_v<OverwriteStripes>;
+  return key_hash % std::tuple_size_v<KeyStripes>;
 }
 
 namespace transaction_format {

@@ -1,4 +1,5 @@
-// Keeps new transactions from starting while a batch of lookups repeats, however long a pass takes.
+// Keeps new transactions of its tenants from starting while a batch of lookups repeats, however
+// long a pass takes.
 //
 // The pause word names the last paused epoch, so the pause of a dead reader expires. A batch never
 // shortens another's pause, and ends only the one that it has stored. Each failed pass doubles the
@@ -20,7 +21,8 @@ class TransactionPause {
         max_tick_count_(table_.get_max_pause_tick_count()) {}
 
   // Call it before each pass. The previous pass began at `previous_epoch`.
-  void begin_pass(Epoch previous_epoch) {
+  void begin_pass(Epoch previous_epoch, TenantFilter tenants) {
+    tenants_ = tenants;
     const Epoch epoch = sections_.get_node_epoch();
     tick_count_ = std::min(
         std::max(2 * count_lag(previous_epoch, epoch), renewal_epoch_ ? 2 * tick_count_ + 1 : 0),
@@ -39,12 +41,14 @@ class TransactionPause {
  private:
   void store_pause(Epoch epoch) {
     renewal_epoch_ = epoch;
-    if (table_.pause_transactions(epoch + tick_count_)) stored_epoch_ = epoch + tick_count_;
+    if (table_.pause_transactions(epoch + tick_count_, tenants_))
+      stored_epoch_ = epoch + tick_count_;
   }
 
   const TransactionTable table_;
   const SectionTable& sections_;
   const std::uint64_t max_tick_count_;
+  TenantFilter tenants_ = 0;
   // By how much the pause outlasts `renewal_epoch_`.
   std::uint64_t tick_count_ = 0;
   std::optional<Epoch> renewal_epoch_;

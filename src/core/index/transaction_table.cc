@@ -29,6 +29,19 @@ Slot encode_marker(Slot slot, MarkerFields fields) {
               std::bit_cast<std::uint64_t>(fields));
 }
 
+// The complement of the epoch keeps the word of a new pool, zero, from pausing the first epochs.
+struct PauseFields {
+  std::uint64_t epoch_complement : 64 - kTenantFilterBits;
+  std::uint64_t tenants : kTenantFilterBits;
+};
+constexpr std::uint64_t kPauseEpochMask = kAllOnes >> kTenantFilterBits;
+
+std::uint64_t encode_pause(Epoch last_epoch, TenantFilter tenants) {
+  return std::bit_cast<std::uint64_t>(
+      PauseFields{~to_integer(last_epoch) & kPauseEpochMask, tenants & kAllTenants});
+}
+Epoch get_last_paused_epoch(std::uint64_t word) { return Epoch{~word & kPauseEpochMask}; }
+
 std::uint64_t set_state(std::uint64_t word, State state) {
   StatusFields status = decode_status(word);
   if (state == State::free && status.state != State::committed) status.owner = 0;
@@ -259,16 +272,13 @@ void TransactionTable::remove_revoked_followers() const {
 
 OverwriteStripes TransactionTable::load_overwrite_stripes() const {
   OverwriteStripes stripes;
-  port_.load_words(layout_.transactions + kStripesPosition, stripes);
+  LineWords counts;
+  port_.load_word_ranges(
+      {{{get_counts_offset(), std::as_writable_bytes(std::span(counts))},
+        {layout_.transactions + kStripesPosition, std::as_writable_bytes(std::span(stripes.keys))},
+        {get_tenant_stripes_offset(layout_), std::as_writable_bytes(std::span(stripes.tenants))}}});
+  stripes.counts = {counts[0], counts[1]};
   return stripes;
-}
-
-void TransactionTable::count_overwrites(std::span<const std::uint64_t> key_hashes) const {
-  ArenaVector<WordOperation> additions;
-  for (const std::uint64_t hash : key_hashes) additions.push_back(make_stripe_increment(hash));
-  additions.push_back(
-      {Kind::fetch_add, get_counts_offset() + offsetof(ChangeCounts, overwrite_count), 1});
-  port_.execute(additions);
 }
 
 void TransactionTable::repair_counts(std::uint64_t random) const {
@@ -277,35 +287,44 @@ void TransactionTable::repair_counts(std::uint64_t random) const {
     if (count < kMinChangeCount)
       additions.push_back({Kind::fetch_add, offset, kMinChangeCount + (random >> 8)});
   };
-  const ChangeCounts counts = load_counts();
+  const auto [counts, keys, tenants] = load_overwrite_stripes();
   add_if_lost(get_counts_offset(), counts.commit_count);
   add_if_lost(get_counts_offset() + offsetof(ChangeCounts, overwrite_count),
               counts.overwrite_count);
-  const OverwriteStripes stripes = load_overwrite_stripes();
-  for (std::size_t index = 0; index < stripes.size(); ++index)
-    add_if_lost(layout_.transactions + kStripesPosition + index * kWordBytes, stripes[index]);
+  for (std::size_t index = 0; index < keys.size(); ++index)
+    add_if_lost(layout_.transactions + kStripesPosition + index * kWordBytes, keys[index]);
+  for (std::size_t index = 0; index < tenants.size(); ++index)
+    add_if_lost(get_tenant_stripes_offset(layout_) + index * kWordBytes, tenants[index]);
   port_.execute(additions);
 }
 
-// The complement keeps the word of a new pool, zero, from pausing the first epochs.
-bool TransactionTable::pause_transactions(Epoch last_epoch) const {
+bool TransactionTable::pause_transactions(Epoch last_epoch, TenantFilter tenants) const {
   RACKPOOL_EVENT(transactions_paused);
   const PoolOffset offset = get_control_offset(layout_, 0);
   const std::uint64_t word = port_.load_word(offset);
-  if (word != 0 && ~word >= to_integer(last_epoch) && is_paused(word, last_epoch)) return false;
-  return port_.compare_exchange(offset, word, ~to_integer(last_epoch)) == word;
+  const Epoch other_epoch = get_last_paused_epoch(word);
+  const bool is_shorter = other_epoch >= last_epoch && get_paused_tenants(word, last_epoch) != 0;
+  const std::uint64_t new_word = encode_pause(is_shorter ? other_epoch : last_epoch,
+                                              tenants | std::bit_cast<PauseFields>(word).tenants);
+  return new_word != word && port_.compare_exchange(offset, word, new_word) == word && !is_shorter;
 }
 
 void TransactionTable::resume_transactions(Epoch last_epoch) const {
-  std::ignore = port_.compare_exchange(get_control_offset(layout_, 0), ~to_integer(last_epoch), 0);
+  const PoolOffset offset = get_control_offset(layout_, 0);
+  // Each repetition follows the addition of a tenant.
+  for (std::uint64_t word = port_.load_word(offset); get_last_paused_epoch(word) == last_epoch;) {
+    const std::uint64_t found = port_.compare_exchange(offset, word, 0);
+    if (std::exchange(word, found) == found) return;
+  }
 }
 
 // A word that is further ahead than any pause, even for a node whose epoch lags, is damage.
-bool TransactionTable::is_paused(std::uint64_t pause_word, Epoch epoch) const {
-  if (pause_word == 0) return false;
+TenantFilter TransactionTable::get_paused_tenants(std::uint64_t pause_word, Epoch epoch) const {
   const std::uint64_t skew =
       LeaseTiming(layout_.parameters, port_.has_network_latency()).get_max_epoch_skew();
-  return ~pause_word + skew - to_integer(epoch) <= 2 * skew + get_max_pause_tick_count() * 5 / 4;
+  const bool is_active = to_integer(get_last_paused_epoch(pause_word)) + skew - to_integer(epoch) <=
+                         2 * skew + get_max_pause_tick_count() * 5 / 4;
+  return is_active ? std::bit_cast<PauseFields>(pause_word).tenants : 0;
 }
 
 bool Transaction::awaits_follower(const LineWords& control_line, bool is_urgent) const {
@@ -367,7 +386,8 @@ bool Transaction::is_serial_acknowledged(const LineWords& control_line) const {
 }
 
 // The followers are loaded after the status. One that registers later has no need of that commit.
-bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent) {
+bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent,
+                                   std::span<const TenantSignature> tenants) {
   constexpr int kMaxAttemptCount = 4;
   const TransactionTable table(port_, layout_);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
@@ -377,7 +397,13 @@ bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent) {
     }
     LineWords control_line;
     port_.load_word_lines({{get_control_offset(layout_, 0)}}, control_line);
-    was_paused_ = table.is_paused(control_line[0], epoch);
+    const TenantFilter paused_tenants = table.get_paused_tenants(control_line[0], epoch);
+    was_paused_ = false;
+    commit_stripes_ = 0;
+    for (const TenantSignature& tenant : tenants) {
+      was_paused_ |= tenant.is_in_filter(paused_tenants);
+      commit_stripes_ |= 1U << tenant.select_bit(paused_tenants);
+    }
     if (was_paused_) return false;
     if (awaits_follower(control_line, is_urgent)) continue;
     // Each follower has acknowledged a commit, and so no later serial number.
@@ -454,12 +480,17 @@ Transaction::Outcome Transaction::finish(std::span<const WordOperation> changes,
   const PoolOffset status_offset = get_status_offset(layout_, descriptor_index_);
   Outcome outcome = Outcome::aborted;
   if (should_commit) {
-    operations_ = {
-        {Kind::fetch_add, TransactionTable(port_, layout_).get_counts_offset(), 1},
-        {Kind::compare_exchange, status_offset, set_state(status_, State::committed), status_}};
+    const TransactionTable table(port_, layout_);
+    operations_ = {{Kind::fetch_add, table.get_counts_offset(),
+                    commit_stripes_ != 0 ? kAttributedIncrement : 1}};
+    for (TenantFilter bits = commit_stripes_; bits != 0; bits &= bits - 1)
+      operations_.push_back(table.make_tenant_stripe_increment(
+          OverwriteStripes::kFirstCommitStripe + std::countr_zero(bits)));
+    operations_.push_back(
+        {Kind::compare_exchange, status_offset, set_state(status_, State::committed), status_});
     port_.execute(operations_);
-    if (operations_[1].result == status_) outcome = Outcome::committed;
-    if (operations_[1].result == kAllOnes) outcome = Outcome::unknown;
+    if (operations_.back().result == status_) outcome = Outcome::committed;
+    if (operations_.back().result == kAllOnes) outcome = Outcome::unknown;
   }
 
   const bool is_committed = outcome == Outcome::committed;

@@ -24,6 +24,7 @@
 #include "core/base/runtime.h"
 #include "core/base/thread_arena.h"
 #include "core/fabric/port.h"
+#include "core/index/overwrite_stripes.h"
 #include "core/index/slot.h"
 #include "core/index/transaction_format.h"
 #include "core/layout/node_record.h"
@@ -77,18 +78,26 @@ class TransactionTable {
   // on `random`, so that it equals no count that a reader has loaded before the loss.
   void repair_counts(std::uint64_t random) const;
   [[nodiscard]] OverwriteStripes load_overwrite_stripes() const;
-  // It must be executed before each erase of the value with `key_hash`.
-  [[nodiscard]] WordOperation make_stripe_increment(std::uint64_t key_hash) const {
+  [[nodiscard]] WordOperation make_key_stripe_increment(std::uint64_t key_hash) const {
     return {WordOperation::Kind::fetch_add,
             layout_.transactions + transaction_format::kStripesPosition +
                 get_stripe_index(key_hash) * kWordBytes,
-            1};
+            kAttributedIncrement};
   }
-  // Call it before a put or an erase replaces the atomic versions of the keys with `key_hashes`.
-  void count_overwrites(std::span<const std::uint64_t> key_hashes) const;
-  // Keeps new transactions from starting until their epoch has passed `last_epoch`, or until the
-  // resumption. Returns false if a pause that lasts at least as long exists. See TransactionPause.
-  bool pause_transactions(Epoch last_epoch) const;  // NOLINT(modernize-use-nodiscard)
+  [[nodiscard]] WordOperation make_tenant_stripe_increment(std::size_t stripe_index) const {
+    return {WordOperation::Kind::fetch_add,
+            get_tenant_stripes_offset(layout_) + stripe_index * kWordBytes, 1};
+  }
+  // It must be executed before a put or an erase replaces an atomic version.
+  [[nodiscard]] WordOperation make_overwrite_increment() const {
+    return {WordOperation::Kind::fetch_add,
+            get_counts_offset() + offsetof(ChangeCounts, overwrite_count), 1};
+  }
+  // Keeps new transactions of `tenants` from starting until their epoch has passed `last_epoch`, or
+  // until the resumption. If a pause lasts at least as long, it adds `tenants` to that, and returns
+  // false. See TransactionPause.
+  // NOLINTNEXTLINE(modernize-use-nodiscard)
+  bool pause_transactions(Epoch last_epoch, TenantFilter tenants = kAllTenants) const;
   // Does nothing if another batch has since paused them until another epoch.
   void resume_transactions(Epoch last_epoch) const;
   // By how much `last_epoch` may exceed the node's epoch: the longest read section.
@@ -107,7 +116,8 @@ class TransactionTable {
 
   [[nodiscard]] Entry load_entry(PoolOffset offset, Slot marker) const;
   [[nodiscard]] Slot replace_marker(PoolOffset offset, Slot marker, const Entry& entry) const;
-  [[nodiscard]] bool is_paused(std::uint64_t pause_word, Epoch epoch) const;
+  // Returns zero unless the pause applies at `epoch`.
+  [[nodiscard]] TenantFilter get_paused_tenants(std::uint64_t pause_word, Epoch epoch) const;
   // Both take a range of descriptor indexes.
   [[nodiscard]] ArenaVector<Orphan> find_orphans(std::uint64_t begin, std::uint64_t end) const;
   void recover_descriptors(std::uint64_t begin, std::uint64_t end) const;
@@ -125,10 +135,12 @@ class Transaction {
   Transaction(Port& port, const Layout& layout, Runtime& runtime)
       : port_(port), layout_(layout), runtime_(runtime) {}
 
-  void reserve_scratch(std::size_t change_count) { operations_.reserve(5 * change_count + 1); }
-  // Fails if transactions are paused at `epoch`, or the descriptors that it tried are in use. If
-  // `is_urgent`, it removes the followers that it would wait for.
-  [[nodiscard]] bool claim_descriptor(Epoch epoch, bool is_urgent = false);
+  void reserve_scratch(std::size_t change_count) { operations_.reserve(5 * change_count + 2); }
+  // Fails if one of `tenants`, whose keys the transaction changes, is paused at `epoch`, or the
+  // descriptors that it tried are in use. If `is_urgent`, it removes the followers that it would
+  // wait for.
+  [[nodiscard]] bool claim_descriptor(Epoch epoch, bool is_urgent = false,
+                                      std::span<const TenantSignature> tenants = {});
   // `changes` are compare-exchanges that link values in distinct slots. Returns whether each slot
   // still had its expected word. `evictions` empty some of those slots, in the same order. Each is
   // executed just before its slot's marker, whatever the outcome.
@@ -164,6 +176,8 @@ class Transaction {
   std::uint64_t status_ = 0;
   bool has_markers_ = false;
   bool was_paused_ = false;
+  // The commit stripes that the commit raises.
+  TenantFilter commit_stripes_ = 0;
   std::vector<WordOperation> operations_;
 };
 

@@ -48,6 +48,12 @@ bool Committer::check_conditions(std::span<Publish> publishes) {
   return std::ranges::count(commits_, Outcome::conflict, &Commit::outcome) != 0;
 }
 
+[[gnu::always_inline]] inline std::uint64_t Committer::update_foreign_filter() {
+  const std::uint64_t filter = reservation_.get_foreign_filter();
+  index_.set_reserved_tenants(KeyFilter::get_tenants(filter));
+  return filter;
+}
+
 template <typename Attempt>
 [[gnu::always_inline]] inline Outcome Committer::retry_commits(std::span<Commit* const> commits,
                                                                Attempt attempt,
@@ -63,8 +69,8 @@ template <typename Attempt>
   index_.reserve_scratch(commits.size());
   failures_ = {};
   for (int retry_count = 0;; ++retry_count) {
-    for (std::uint64_t filter = reservation_.get_foreign_filter();
-         has_reserved_key(filter, commits); filter = reservation_.get_foreign_filter()) {
+    for (std::uint64_t filter = update_foreign_filter(); has_reserved_key(filter, commits);
+         filter = update_foreign_filter()) {
       // A section that retains references cannot be renewed, so waits would get the node fenced.
       if (!sections_.try_renew()) {
         deferred_filter_ = filter;
@@ -76,6 +82,7 @@ template <typename Attempt>
       runtime_.sleep_for(layout_.parameters.tick_interval);
       failures_ = {};
     }
+    if (index_.is_past_deadline(*commits[0])) return commits[0]->outcome = Outcome::retry;
     Outcome outcome{};
     if (RACKPOOL_MUTANT(commit_outside_section)) {
       outcome = attempt(retry_count >= kAbortRetryCount);
@@ -98,8 +105,8 @@ template <typename Attempt>
   }
 }
 
-[[gnu::always_inline]] inline bool Committer::has_reserved_key(
-    std::uint64_t filter, std::span<Commit* const> commits) const {
+[[gnu::always_inline]] inline bool Committer::has_reserved_key(std::uint64_t filter,
+                                                               std::span<Commit* const> commits) {
   return filter != 0 && std::ranges::any_of(commits, [&](const Commit* commit) {
            return commit->probe.get_kind() == ObjectKind::value &&
                   reservation_.contains_commit(filter, *commit);
@@ -116,8 +123,7 @@ void Committer::wait_for_reservation(std::uint64_t filter) const {
     runtime_.sleep_for(parameters.tick_interval);
 }
 
-std::uint64_t Committer::find_busy_keys(std::span<Commit* const> commits,
-                                        bool has_previous_sample) {
+KeyFilter Committer::find_busy_keys(std::span<Commit* const> commits, bool has_previous_sample) {
   const std::size_t level_count = layout_.levels->get_level_count();
   const std::size_t slot_count = level_count * kPairSlotCount;
   ArenaVector<PoolOffset> lines(2 * level_count * commits.size());
@@ -125,14 +131,14 @@ std::uint64_t Committer::find_busy_keys(std::span<Commit* const> commits,
     list_key_lines(layout_, commits[index]->probe, level_count, &lines[2 * level_count * index]);
   ArenaVector<std::uint64_t> words(slot_count * commits.size());
   port_.load_word_lines(lines, words);
-  std::uint64_t filter = 0;
+  KeyFilter filter;
   for (std::size_t index = 0; index < commits.size(); ++index) {
     const Probe& probe = commits[index]->probe;
     std::uint64_t sum = 0;
     for (const std::uint64_t word : std::span(words).subspan(index * slot_count, slot_count))
       sum += Slot(word).get_committed_tag() == probe.tag ? word : 0;
     if (std::exchange(slot_sums_[index], sum) != sum && has_previous_sample)
-      filter |= reservation_.make_key_filter(probe);
+      filter.add_key(layout_, probe);
   }
   return filter;
 }
@@ -149,14 +155,17 @@ std::uint64_t Committer::find_busy_keys(std::span<Commit* const> commits,
   if (failures_.count++ == 0) failures_.start_time = now;
   const Duration duration = now - failures_.start_time;
   if (failures_.count < kMinFailureCount || duration < RetryLimit::get_timeout(layout_)) return;
-  const std::uint64_t filter =
-      commits.size() == 1 ? reservation_.make_key_filter(commits[0]->probe)
-                          : find_busy_keys(commits, failures_.count == failures_.sampled_count + 1);
+  KeyFilter filter;
+  if (commits.size() == 1) {
+    filter.add_key(layout_, commits[0]->probe);
+  } else {
+    filter = find_busy_keys(commits, failures_.count == failures_.sampled_count + 1);
+  }
   failures_.sampled_count = failures_.count;
   const std::uint64_t tick_count =
       kReservedAttemptCount * duration / (failures_.count - 1) / layout_.parameters.tick_interval +
       4 * membership_.get_timing().get_max_epoch_skew();
-  if (filter != 0 && reservation_.try_reserve(filter, tick_count)) failures_ = {};
+  if (!filter.is_empty() && reservation_.try_reserve(filter, tick_count)) failures_ = {};
 }
 
 void Committer::commit_one(Commit& commit) {
@@ -174,7 +183,7 @@ void Committer::attempt_first_writes(std::span<Publish> publishes) {
   std::bitset<4096> seen_hashes;
   // Of keys with a write that neither is attempted nor can be superseded.
   std::bitset<4096> waiting_hashes;
-  const std::uint64_t reserved_filter = reservation_.get_foreign_filter();
+  const std::uint64_t reserved_filter = update_foreign_filter();
   for (Publish& publish : publishes) {
     const Probe& probe = publish.commit.probe;
     if (reservation_.contains_commit(reserved_filter, publish.commit)) {
@@ -215,19 +224,18 @@ void Committer::attempt_first_writes(std::span<Publish> publishes) {
 // It ends before a write that is decided but not committed, since its caller may still repeat that.
 std::size_t Committer::attempt_in_order(std::span<Publish> publishes) {
   commits_.clear();
-  const std::uint64_t reserved_filter = reservation_.get_foreign_filter();
+  const std::uint64_t reserved_filter = update_foreign_filter();
   bool is_previous_pending = false;
   for (Publish& publish : publishes) {
     Commit& commit = publish.commit;
     commit.follows_previous = publish.write->follows_previous && is_previous_pending;
     is_previous_pending = commit.outcome != Outcome::committed;
     if (!is_previous_pending) continue;
-    if (commit.outcome != Outcome::retry ||
-        reservation_.contains_key(reserved_filter, commit.probe))
+    if (commit.outcome != Outcome::retry || reservation_.contains_commit(reserved_filter, commit))
       break;
     commits_.push_back(&commit);
   }
-  if (commits_.empty()) return 0;
+  if (commits_.empty() || index_.is_past_deadline()) return 0;
   index_.reserve_scratch(commits_.size());
   {
     const SectionGuard section(sections_);

@@ -17,7 +17,7 @@ class Committer {
   // Sets the outcome `conflict` where a condition already fails, so that no object is written: a
   // slot of a torn file may reference any object of its key. Returns whether there is any.
   bool check_conditions(std::span<Publish> publishes);
-  // Sets `commit.outcome`. It is `retry` only after a timeout or a fence.
+  // Sets `commit.outcome`. It is `retry` only after a timeout, the commit deadline or a fence.
   void commit_one(Commit& commit);
   // Makes one attempt at the first write of each key, in the round trips of one. If a key's first
   // writes are unconditional, it attempts the last of those, whose success supersedes the earlier
@@ -29,6 +29,9 @@ class Committer {
   // Commits all of `publishes` or none. Returns `retry` after `get_transaction_timeout` or a fence.
   [[nodiscard]] Commit::Outcome commit_transaction(std::span<Publish> publishes);
   [[nodiscard]] Duration get_transaction_timeout() const;
+
+  // The session's snapshots use it too, so that their erases of expired values do not wait for it.
+  [[nodiscard]] KeyReservation& get_reservation() { return reservation_; }
 
   // Call it after leaving a read section. A write cannot wait for another writer's key reservation
   // while the section retains references, so it waits here instead.
@@ -54,14 +57,16 @@ class Committer {
   template <typename Attempt>
   Commit::Outcome retry_commits(std::span<Commit* const> commits, Attempt attempt,
                                 const TimePoint& deadline = TimePoint::max());
-  // Whether `filter`, from KeyReservation::get_foreign_filter, has a value's key of `commits`.
-  [[nodiscard]] bool has_reserved_key(std::uint64_t filter, std::span<Commit* const> commits) const;
+  // As KeyReservation::get_foreign_filter. It also passes the filter's tenants to `index_`.
+  std::uint64_t update_foreign_filter();
+  // Whether `filter`, from `update_foreign_filter`, has a value's key of `commits`.
+  [[nodiscard]] bool has_reserved_key(std::uint64_t filter, std::span<Commit* const> commits);
   void wait_for_reservation(std::uint64_t filter) const;
   // Call it after each failed attempt at `commits`, of which it reserves the busy keys in time.
   void record_failure(std::span<Commit* const> commits);
   // Returns the filter of those keys of an atomic publish whose slots have changed since the
-  // previous call, or zero unless `has_previous_sample`.
-  std::uint64_t find_busy_keys(std::span<Commit* const> commits, bool has_previous_sample);
+  // previous call, which is empty unless `has_previous_sample`.
+  KeyFilter find_busy_keys(std::span<Commit* const> commits, bool has_previous_sample);
 
   Port& port_;
   const Layout& layout_;

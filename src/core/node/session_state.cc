@@ -40,6 +40,16 @@ void hide_value(Lookup& lookup) {
   lookup.result = make_error(ErrorCode::not_found);
 }
 
+// Returns the largest time if no value of `lookups` expires.
+ExpiryTime find_earliest_expiry(std::span<const Lookup> lookups) {
+  ExpiryTime time{UINT64_MAX};
+  for (const Lookup& lookup : lookups) {
+    if (lookup.result && lookup.result->expiry != ExpiryTime::never)
+      time = std::min(time, remove_placeholder_bit(lookup.result->expiry));
+  }
+  return time;
+}
+
 void hide_placeholders(std::span<Lookup> lookups) {
   for (Lookup& lookup : lookups) {
     if (lookup.result && is_placeholder(lookup.result->expiry)) hide_value(lookup);
@@ -135,6 +145,10 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
   return read_unexpired_objects(kind, lookups, found, /*shows_placeholders=*/false);
 }
 
+Status SessionState::look_up_with_placeholders(std::span<Lookup> lookups) {
+  return read_unexpired_objects(ObjectKind::value, lookups, {}, /*shows_placeholders=*/true);
+}
+
 Status SessionState::erase_expired_values(std::span<Lookup> lookups,
                                           const std::function<Status()>& repeat) {
   // The first repetition begins after `time`. A version that only a later one finds had therefore
@@ -152,7 +166,7 @@ Status SessionState::erase_expired_values(std::span<Lookup> lookups,
   const auto has_expired = [&](const Lookup& lookup) {
     return get_expiry(lookup) != ExpiryTime::never && get_expiry(lookup) <= time;
   };
-  for (int count = 0; count < kMaxRepetitionCount && !is_read_only(); ++count) {
+  for (int count = 0; !is_read_only(); ++count) {
     std::vector<Key> keys;
     bool has_only_tombstones = true;
     for (const Lookup& lookup : lookups) {
@@ -162,7 +176,7 @@ Status SessionState::erase_expired_values(std::span<Lookup> lookups,
     }
     if (keys.empty()) return {};
     const bool is_erased = erase_expired_keys(keys).has_value();
-    if (has_only_tombstones) break;
+    if (has_only_tombstones || count == kMaxRepetitionCount) break;
     if (!is_erased) return end_lookups(lookups, /*is_complete=*/false);
     clear_outputs(lookups);
     RACKPOOL_TRY(repeat());
@@ -231,19 +245,14 @@ Status SessionState::erase_expired_keys(std::span<const Key> keys) {
                      is_complete && (is_pass_valid(pass, earlier_counts) || repeat_batch(lookups)));
 }
 
-[[gnu::always_inline]] inline Status SessionState::read_unexpired_batch(std::span<Lookup> lookups,
-                                                                        bool shows_placeholders) {
+Status SessionState::get_batch(std::span<Lookup> lookups) {
+  if (lookups.size() <= 1) return look_up(ObjectKind::value, lookups);
   Status status = read_batch(lookups);
   if (reader_.take_found_expiry() && status) [[unlikely]] {
     status = erase_expired_values(lookups, [&] { return read_batch(lookups); });
-    if (!shows_placeholders) hide_placeholders(lookups);
+    hide_placeholders(lookups);
   }
   return status;
-}
-
-Status SessionState::get_batch(std::span<Lookup> lookups) {
-  if (lookups.size() <= 1) return look_up(ObjectKind::value, lookups);
-  return read_unexpired_batch(lookups, /*shows_placeholders=*/false);
 }
 
 Status SessionState::get_snapshot(std::span<Lookup> lookups) {
@@ -254,25 +263,46 @@ Status SessionState::get_snapshot(std::span<Lookup> lookups) {
 
 // A valid pass has found the atomic versions that its keys had when it began. So have the other
 // versions that the previous pass has found too. AbsenceValidator covers the absent keys.
-Status SessionState::get_snapshot_with_placeholders(std::span<Lookup> lookups) {
-  if (lookups.size() <= 1)
-    return read_unexpired_objects(ObjectKind::value, lookups, {}, /*shows_placeholders=*/true);
-  const auto read_keys = [&] { return read_unexpired_batch(lookups, /*shows_placeholders=*/true); };
-  RACKPOOL_TRY(read_keys());
+//
+// A value that had not expired at the first pass may be returned however long the call takes. If
+// later passes erased it, they would differ for as long as the keys keep expiring.
+Status SessionState::get_snapshot_with_placeholders(std::span<Lookup> lookups, TimePoint deadline) {
+  // A reservation needs about this many to take effect.
+  constexpr int kMinFailureCount = 8;
+  if (lookups.size() <= 1) return look_up_with_placeholders(lookups);
+  ExpiryTime unexpired_time{UINT64_MAX};
+  const auto read_keys = [&](const std::function<Status()>& repeat) -> Status {
+    RACKPOOL_TRY(read_batch(lookups));
+    if (!reader_.take_found_expiry() || is_read_only() ||
+        find_earliest_expiry(lookups) >= unexpired_time)
+      return {};
+    RACKPOOL_TRY(erase_expired_values(lookups, repeat));
+    unexpired_time = find_earliest_expiry(lookups);
+    return {};
+  };
+  const auto repeat_pass = [&] { return read_batch(lookups); };
+  // The call's own erases thus precede the stripes that validate it.
+  RACKPOOL_TRY(read_keys([&] {
+    known_stripes_ = load_erase_stripes(member_->port, member_->layout, member_->runtime);
+    return repeat_pass();
+  }));
   AbsenceValidator absences(member_->port, member_->layout, member_->runtime, lookups,
                             known_stripes_);
   RetryLimit limit(member_->runtime, member_->layout, sections_);
-  SnapshotReservation reservation(*member_);
-  while (true) {
+  SnapshotReservation reservation(*member_, writer_.get_reservation());
+  for (int failure_count = 1;; ++failure_count) {
     const std::uint64_t previous_digest = reader_.get_trace().get_plain_digest();
     clear_outputs(lookups);
-    RACKPOOL_TRY(read_keys());
+    RACKPOOL_TRY(read_keys(repeat_pass));
     const AbsenceValidator::Outcome outcome = absences.validate_pass();
     if (!member_->port.confirm_round_trips()) return end_lookups(lookups, /*is_complete=*/false);
     const bool is_unchanged = reader_.get_trace().get_plain_digest() == previous_digest &&
                               outcome != AbsenceValidator::Outcome::changed;
-    if (is_unchanged && outcome == AbsenceValidator::Outcome::valid) return {};
-    if (!limit.allows_retry()) return end_lookups(lookups, /*is_complete=*/false);
+    if (is_unchanged && outcome == AbsenceValidator::Outcome::valid)
+      return is_read_only() ? erase_expired_values(lookups, repeat_pass) : Status();
+    if (!limit.allows_retry() ||
+        (failure_count >= kMinFailureCount && member_->runtime.get_time() >= deadline))
+      return end_lookups(lookups, /*is_complete=*/false);
     reservation.record_failure(lookups, is_unchanged);
   }
 }
@@ -304,10 +334,10 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
     clear_outputs(lookups);
     const bool is_paused = pass_count >= first_paused_pass;
     const TransactionTrace& pass = reader_.get_trace();
-    if (is_paused) pause.begin_pass(pass_epoch);
+    if (is_paused) pause.begin_pass(pass_epoch, validator.get_tenants());
     pass_epoch = section_table.get_node_epoch();
     // Commits between the previous pass and the pause must not cost another paused pass.
-    const ChangeCounts earlier_counts = is_paused ? transactions.load_counts() : ChangeCounts{};
+    if (is_paused) validator.reload_commit_stripes();
     const bool is_complete =
         (!is_paused || limit.allows_retry()) && read_pass(lookups, is_paused ? &pause : nullptr);
     // A pause does not end the transaction of a dead writer.
@@ -318,8 +348,7 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
                                Slot(member_->port.load_word(*pass.pending_slot)));
     }
     known_counts_ = pass.counts;
-    if (is_complete && !(is_paused && is_pass_valid(pass, earlier_counts)) &&
-        !validator.validate_pass(pass) && member_->port.confirm_round_trips())
+    if (is_complete && !validator.validate_pass(pass) && member_->port.confirm_round_trips())
       continue;
     pause.end_pause();
     return is_complete;

@@ -34,12 +34,15 @@ class SessionState : public ProcessLocalState<SessionState> {
 
   [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
   [[nodiscard]] Status get_snapshot(std::span<Lookup> lookups);
-  // The same, but it returns placeholders as values.
-  [[nodiscard]] Status get_snapshot_with_placeholders(std::span<Lookup> lookups);
+  // The same, but it returns placeholders as values, and times out at `deadline`.
+  [[nodiscard]] Status get_snapshot_with_placeholders(std::span<Lookup> lookups,
+                                                      TimePoint deadline = TimePoint::max());
   // As `get_batch`, but the lookups may see a part of a transaction. The objects in `found` stay
   // readable while an outer section is open.
   [[nodiscard]] Status look_up(ObjectKind kind, std::span<Lookup> lookups,
                                std::span<FoundObject> found = {});
+  // The same for values, but it returns placeholders too.
+  [[nodiscard]] Status look_up_with_placeholders(std::span<Lookup> lookups);
   // Erases each key whose value has expired, for a read. It does not finish the asynchronous puts,
   // which may wait for space. In a read-only pool it succeeds without effect.
   [[nodiscard]] Status erase_expired_keys(std::span<const Key> keys);
@@ -49,8 +52,7 @@ class SessionState : public ProcessLocalState<SessionState> {
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
 
  private:
-  // As `get_batch` and `look_up`, but they return placeholders as values if `shows_placeholders`.
-  Status read_unexpired_batch(std::span<Lookup> lookups, bool shows_placeholders);
+  // As `look_up`, but it returns placeholders as values if `shows_placeholders`.
   Status read_unexpired_objects(ObjectKind kind, std::span<Lookup> lookups,
                                 std::span<FoundObject> found, bool shows_placeholders);
   // As `get_batch` and `look_up`, but they also return placeholders and expired values.

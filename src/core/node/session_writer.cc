@@ -195,6 +195,39 @@ Status SessionWriter::erase_value(const Key& key, const std::optional<Version>& 
   return get_commit_status(commit.outcome);
 }
 
+void SessionWriter::erase_values(std::span<Write> writes) {
+  port_.register_thread();
+  if (const Status status = check_writable(port_); !status) {
+    for (Write& write : writes) write.result = tl::unexpected(status.error());
+    return;
+  }
+  while (!writes.empty()) {
+    std::vector<Publish> publishes(std::min(writes.size(), kMaxGroupSize));
+    quota_.begin_writes();
+    for (std::size_t index = 0; index < publishes.size(); ++index) {
+      const Write& write = writes[index];
+      publishes[index].commit = {{layout_, ObjectKind::value, write.key}, Slot(), write.expected};
+      publishes[index].account = &quota_.get_account(get_tenant_id(layout_, write.key.tenant));
+    }
+    objects_.begin_commit();
+    const SectionStack::PacedCall call(sections_);
+    committer_.attempt_first_writes(publishes);
+    for (Publish& publish : publishes) {
+      Commit& commit = publish.commit;
+      if (commit.outcome == Outcome::retry) committer_.commit_one(commit);
+      retry_after_expiry(commit, *publish.account);
+      if (commit.outcome == Outcome::committed)
+        quota_.record_commit(*publish.account, Slot(), commit.unlinked);
+    }
+    end_commits();
+    for (std::size_t index = 0; index < publishes.size(); ++index) {
+      writes[index].result =
+          get_commit_status(publishes[index].commit.outcome).map([] { return kAbsent; });
+    }
+    writes = writes.subspan(publishes.size());
+  }
+}
+
 Status SessionWriter::erase_expired_values(std::span<const Key> keys) {
   RACKPOOL_TRY(check_writable(port_));
   for (bool is_complete = true; !keys.empty();) {
@@ -275,8 +308,10 @@ Status SessionWriter::put_batch(std::span<Write> writes) {
   port_.register_thread();
   if (writes.empty()) return check_attached(port_);
   BatchState batch{.may_wait = !sections_.is_open()};
-  for (std::size_t first = 0; first < writes.size();)
+  std::size_t first = 0;
+  while (first < writes.size() && (first == 0 || !index_.is_past_deadline()))
     first += put_group(writes.subspan(first), batch);
+  for (Write& write : writes.subspan(first)) write.result = make_error(ErrorCode::timeout);
   for (const Write& write : writes) {
     if (!write.result) return tl::unexpected(write.result.error());
   }

@@ -29,6 +29,9 @@ class SessionWriter {
   [[nodiscard]] Status erase_value(const Key& key, const std::optional<Version>& expected);
   [[nodiscard]] Status put_batch(std::span<Write> writes);
   [[nodiscard]] Status put_atomic(std::span<Write> writes);
+  // As in core/node/batch_calls.h.
+  void erase_values(std::span<Write> writes);
+  void set_commit_deadline(TimePoint deadline) { index_.set_commit_deadline(deadline); }
   // Erases the value of each of the valid `keys` if that has expired.
   [[nodiscard]] Status erase_expired_values(std::span<const Key> keys);
   // Passes a draft to Allocator::add_draft if it is valid and within its tenant's quota. Returns
@@ -47,6 +50,7 @@ class SessionWriter {
   }
   // As in Committer.
   void finish_deferred_wait() { committer_.finish_deferred_wait(); }
+  [[nodiscard]] KeyReservation& get_reservation() { return committer_.get_reservation(); }
 
  private:
   // What all writes of one batch share, so that it does not wait in vain for each.

@@ -11,10 +11,8 @@ namespace rackpool {
 // It serves one call, and ends the reservation with it.
 class SnapshotReservation {
  public:
-  explicit SnapshotReservation(Member& member)
-      : member_(member),
-        reservation_(member.port, member.layout, member.membership.get_sections(), member.signals) {
-  }
+  SnapshotReservation(Member& member, KeyReservation& reservation)
+      : member_(member), reservation_(reservation) {}
   SnapshotReservation(const SnapshotReservation&) = delete;
   ~SnapshotReservation() { reservation_.release_keys(); }
 
@@ -23,22 +21,22 @@ class SnapshotReservation {
   // writers proceed.
   void record_failure(std::span<const Lookup> lookups, bool is_unchanged) {
     constexpr int kMinFailureCount = 4;
+    constexpr int kMinEraseFailureCount = 3;
     constexpr int kReservedPassCount = 6;
     const PoolParameters& parameters = member_.layout.parameters;
     const TimePoint now = member_.runtime.get_time();
     if (reservation_.is_held()) failure_count_ = 0;
     if (failure_count_++ == 0) start_time_ = now;
-    if (is_unchanged && ++unchanged_count_ >= kMinFailureCount)
-      filter_ |= KeyReservation::kAllErasesBit;
-    versions_.resize(lookups.size());
-    for (std::size_t index = 0; index < lookups.size(); ++index) {
-      const Lookup& lookup = lookups[index];
-      const Version version = lookup.result ? lookup.result->version : kAbsent;
-      if (std::exchange(versions_[index], version) != version && failure_count_ > 1)
-        filter_ |= reservation_.make_key_filter({member_.layout, ObjectKind::value, lookup.key});
+    const bool has_erases = add_changed_keys(lookups) || is_unchanged;
+    // The next keys to be erased, such as those that expire next, are unknown.
+    if (has_erases && ++erase_failure_count_ >= kMinEraseFailureCount) {
+      visit_tenants(
+          member_.layout, lookups, [](const Lookup& lookup) { return lookup.key.tenant; },
+          [this](const TenantSignature& tenant) { filter_.add_erases(tenant); });
     }
     const Duration duration = now - start_time_;
-    if (failure_count_ < kMinFailureCount || duration < parameters.tick_interval || filter_ == 0)
+    if (failure_count_ < kMinFailureCount || duration < parameters.tick_interval ||
+        filter_.is_empty())
       return;
     const std::uint64_t tick_count =
         kReservedPassCount * duration / (failure_count_ - 1) / parameters.tick_interval +
@@ -47,13 +45,28 @@ class SnapshotReservation {
   }
 
  private:
+  // Returns whether one of them has lost its value.
+  bool add_changed_keys(std::span<const Lookup> lookups) {
+    const bool has_previous_pass = failure_count_ > 1;
+    bool has_erased_key = false;
+    versions_.resize(lookups.size());
+    for (std::size_t index = 0; index < lookups.size(); ++index) {
+      const Lookup& lookup = lookups[index];
+      const Version version = lookup.result ? lookup.result->version : kAbsent;
+      if (std::exchange(versions_[index], version) == version || !has_previous_pass) continue;
+      filter_.add_key(member_.layout, {member_.layout, ObjectKind::value, lookup.key});
+      has_erased_key |= !lookup.result;
+    }
+    return has_erased_key;
+  }
+
   Member& member_;
-  KeyReservation reservation_;
+  KeyReservation& reservation_;
   int failure_count_ = 0;
-  int unchanged_count_ = 0;
+  int erase_failure_count_ = 0;
   TimePoint start_time_{};
   std::vector<Version> versions_;
-  std::uint64_t filter_ = 0;
+  KeyFilter filter_;
 };
 
 }  // namespace rackpool
