@@ -118,6 +118,7 @@ class InterleavingTest : public test::RackFixture {
       run_on_other_node(setup);
       SocketlessClient client(*node_, std::to_string(tenant_count_));
       ASSERT_TRUE(wait_until([&] { return client.run_pipeline({"GET none"}) == "$-1\r\n"; }));
+      client.run_pipeline(initial_commands_);
       bool was_interrupted = false;
       const auto run_action = [&](Link& link) {
         was_interrupted = true;
@@ -138,6 +139,8 @@ class InterleavingTest : public test::RackFixture {
   std::optional<Node> other_node_;
   std::optional<SocketlessClient> other_client_;
   int tenant_count_ = 0;
+  // The interrupted client runs them first.
+  std::vector<std::string> initial_commands_;
   std::function<bool(const WordOperation&)> step_filter_;
 };
 
@@ -148,6 +151,22 @@ TEST_F(InterleavingTest, PipelinedGetsTakeEffectInOrder) {
       [](const std::string& replies) {
         EXPECT_THAT(replies, AnyOf("0 nil 0", "0 nil 11", "0 1 11", "1 1 11"));
       });
+}
+
+// Whoever reads the new `begun`, and then no `lock`, must read the new `finished`.
+TEST_F(InterleavingTest, PipelinedGetsNoticeAKeyThatIsInsertedAndErased) {
+  const std::vector<std::string> reads{"GET begun", "GET lock", "GET finished", "GET none"};
+  // They load the stripes.
+  initial_commands_ = reads;
+  for (int gap = 0; gap < 16; ++gap) {
+    run_at_each_step(
+        {"SET begun 0", "SET finished 0"}, reads,
+        [&](Link&) {
+          run_on_other_node({"SET lock 1", "SET begun 1"});
+          interruption = {gap, [&](Link&) { run_on_other_node({"SET finished 1", "DEL lock"}); }};
+        },
+        [](const std::string& replies) { EXPECT_NE(replies, "1 nil 0 nil"); });
+  }
 }
 
 TEST_F(InterleavingTest, MgetSeesOneInstantOfSingleWrites) {
@@ -248,6 +267,25 @@ TEST_F(InterleavingTest, FencedWriteSaysWhetherItMayHaveTakenEffect) {
     });
     EXPECT_TRUE(codes.contains("-UNKNOWN")) << command;
   }
+}
+
+TEST_F(InterleavingTest, FencedDelThatHasErasedKeysDoesNotInviteARetry) {
+  SocketlessClient client(*node_, "tenant");
+  std::string command = "DEL";
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_EQ(client.run_pipeline({concatenate("SET ", index, " 1")}), "+OK\r\n");
+    command += concatenate(" ", index);
+  }
+  const BucketArray index = detail::Access::get_member(*node_)->layout.index;
+  // The fence follows the 256th erase, at a load for the next.
+  interruption = {255, [](Link&) { interruption = {2, &Link::detach}; },
+                  [&](const WordOperation& operation) {
+                    return operation.is_atomic() &&
+                           operation.offset - index.offset < index.bucket_count * kLineBytes;
+                  }};
+  const std::string reply = client.run_pipeline({command});
+  interruption = {};
+  EXPECT_THAT(reply, testing::AllOf(StartsWith("-UNKNOWN"), testing::HasSubstr("256 keys")));
 }
 
 TEST_F(InterleavingTest, FencedReadReturnsNoStaleValue) {

@@ -20,7 +20,8 @@ class SocketlessClient {
     client_.has_request = true;
     std::string replies;
     while (processor_.can_continue(client_)) {
-      store_.refresh_tokens(TimePoint() + Duration(1));
+      // The tokens are read again only after a failure.
+      store_.refresh_tokens(TimePoint() + Duration::max() / 2);
       processor_.process_requests({{&client_}}, TimePoint::max());
       replies += to_text(client_.output.get_bytes());
       client_.output.truncate(0);

@@ -39,7 +39,8 @@ struct Client {
   }
   void update_buffer_charge() {
     buffer_charge.set_amount(input.get_capacity() + output.get_capacity() + name.size() +
-                             watched_bytes + (queue ? queue->requests.get_capacity() : 0));
+                             watched_bytes + stream_bytes +
+                             (queue ? queue->requests.get_capacity() : 0));
   }
   // Removes `count` requests, which take `bytes`, from the input.
   void take_requests(std::size_t count, std::size_t bytes) {
@@ -60,6 +61,7 @@ struct Client {
   bool is_closing = false;
   // Whether the next GET is executed alone, because its value changed during a batch.
   bool reads_singly = false;
+  bool has_failed_authentication = false;
   int protocol_version = 2;
   RequestRemainder remainder;
   // Rises with each request that is taken from `input`.
@@ -68,6 +70,8 @@ struct Client {
   WatchedKeys watched_keys;
   std::size_t watched_bytes = 0;
   bool has_failed_watch = false;
+  // What TLS holds for the connection.
+  std::size_t stream_bytes = 0;
 
   const std::uint64_t id;
   std::string name;

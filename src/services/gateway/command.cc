@@ -30,10 +30,18 @@ Status execute_atomically(Client& client, TenantStore& store, std::string_view r
          rest.remove_prefix(parser.get_consumed_bytes())) {
       call.arguments = parser.get_arguments();
       find_command(call.arguments[0])->execute(call);
+      if (!transaction.finish_command(client.output.get_size() - output_bytes)) return;
     }
   });
   if (!status) client.output.truncate(output_bytes);
   return status;
+}
+
+std::vector<std::string_view> list_distinct_keys(Arguments keys) {
+  std::vector<std::string_view> distinct_keys(keys.begin(), keys.end());
+  std::ranges::sort(distinct_keys);
+  distinct_keys.erase(std::ranges::unique(distinct_keys).begin(), distinct_keys.end());
+  return distinct_keys;
 }
 
 void encode_request(Arguments arguments, ByteQueue& output) {

@@ -57,6 +57,9 @@ struct Command {
 [[nodiscard]] std::span<const Command> list_connection_commands();
 [[nodiscard]] std::span<const Command> list_transaction_commands();
 void execute_scan(Call& call);
+// Executes a DEL without atomicity. Unlike a transaction, it works in a full pool and on damaged
+// values.
+void erase_keys_separately(Call& call);
 
 // Returns null for an unknown name.
 [[nodiscard]] const Command* find_command(std::string_view name);
@@ -66,6 +69,8 @@ void execute_scan(Call& call);
 [[nodiscard]] Status execute_atomically(Client& client, TenantStore& store,
                                         std::string_view requests,
                                         const std::function<bool(Call&)>& begin_replies = {});
+// Returns them sorted.
+[[nodiscard]] std::vector<std::string_view> list_distinct_keys(Arguments keys);
 // Appends `arguments` as an array of bulk strings.
 void encode_request(Arguments arguments, ByteQueue& output);
 

@@ -12,6 +12,8 @@ constexpr Duration kAuthenticationTimeout = 10s;
 constexpr Duration kStallTimeout = 5s;
 constexpr std::size_t kMinBytesPerSecond = 128 << 10;
 constexpr std::size_t kLargeReceiveBytes = 64 << 10;
+// Larger buffers are freed once they are empty, so that the next command has the tenant's share.
+constexpr std::size_t kMaxIdleBufferBytes = 8 << 20;
 
 }  // namespace
 
@@ -40,6 +42,7 @@ std::size_t Connection::receive_requests(std::uint32_t events) {
   const MutableBytes space = input.reserve(std::max(
       has_filled_space_ ? kLargeReceiveBytes : Stream::kMinReceiveBytes, input.get_size() / 8));
   const std::optional<std::size_t> size = stream_.receive_bytes(space);
+  client_.stream_bytes = stream_.estimate_buffer_bytes();
   has_input_ended_ = !size;
   has_filled_space_ = size == space.size();
   if (!size || *size == 0) return 0;
@@ -61,6 +64,7 @@ std::size_t Connection::send_replies() {
     is_finished_ |= has_input_ended_;
   }
   is_finished_ |= !size;
+  if (client_.buffer_charge.get_amount() > kMaxIdleBufferBytes) shrink_buffers();
   client_.update_buffer_charge();
   return size.value_or(0);
 }
@@ -73,11 +77,16 @@ bool Connection::is_stalled() const {
 }
 
 bool Connection::run_sweep() {
-  release_empty_buffers();
+  shrink_buffers();
   const std::uint64_t progress = sent_bytes_ + client_.request_count;
   const bool has_progress = std::exchange(swept_progress_, progress) != progress;
-  stalled_sweep_count_ = has_progress || !is_stalled() ? 0 : stalled_sweep_count_ + 1;
   const bool is_request_incomplete = !client_.is_closing && !client_.has_request;
+  if (has_progress || !is_stalled()) {
+    stalled_sweep_count_ = 0;
+  } else if (!is_request_incomplete || !stream_.has_unread_bytes()) {
+    // Otherwise the client is waiting for the event loop.
+    ++stalled_sweep_count_;
+  }
   const Duration transfer_time =
       1s * (is_request_incomplete ? client_.input.get_size() / kMinBytesPerSecond : 0);
   if (!client_.is_authenticated() &&
@@ -89,9 +98,11 @@ bool Connection::run_sweep() {
   return !is_finished_;
 }
 
-void Connection::release_empty_buffers() {
+void Connection::shrink_buffers() {
   for (ByteQueue* queue : {&client_.input, &client_.output}) {
-    if (queue->get_size() == 0) *queue = {};
+    if (queue->get_size() > std::min(queue->get_capacity() / 4, Stream::kMinReceiveBytes)) continue;
+    const ByteQueue previous = std::exchange(*queue, {});
+    queue->append(previous.get_bytes());
   }
   client_.update_buffer_charge();
 }

@@ -27,7 +27,8 @@ class Connection {
   std::size_t send_replies();
   // Advances the timeouts. Returns false if one of them has ended the connection.
   [[nodiscard]] bool run_sweep();
-  void release_empty_buffers();
+  // Frees the unused capacity of the buffers that are empty or nearly so.
+  void shrink_buffers();
   // Finishes at once. The client gets `error` only if it has read its earlier replies.
   void abort_with_error(std::string_view error);
 

@@ -16,6 +16,7 @@ constexpr std::size_t kMaxClientNameBytes = 1024;
 // After a failure it has replied, and the client keeps its previous tenant.
 bool authenticate_client(Call& call, std::string_view tenant_name, std::string_view password) {
   const Result<std::vector<TokenHash>> tokens = call.store.read_tokens(tenant_name);
+  call.client.has_failed_authentication = true;
   if (!tokens) {
     call.fail_with_error(tokens.error());
     return false;
@@ -41,6 +42,7 @@ bool authenticate_client(Call& call, std::string_view tenant_name, std::string_v
     client.tenant = std::move(tenant);
     cancel_watches(client, call.store);
   }
+  client.has_failed_authentication = false;
   client.token = hash;
   call.store.expire_tokens();
   client.token_serial = 0;

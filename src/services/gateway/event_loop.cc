@@ -21,8 +21,10 @@ constexpr Duration kExecutionDuration = 1ms;
 constexpr Duration kIdleDuration = 5s;
 // Fewer threads form larger batches, so a loop is split only once it is this busy.
 constexpr Duration kSplitBusyDuration = kSweepInterval * 15 / 16;
-// A connection that holds no more is never closed to free memory.
+// A connection that holds no more is closed to free memory only if its tenant holds more than this
+// fraction of the limit. Another tenant's large request therefore closes none of a small tenant's.
 constexpr std::uint64_t kMinEvictedBytes = 64 << 10;
+constexpr std::uint64_t kSmallTenantDivisor = 64;
 
 bool control_epoll(int epoll, int operation, int descriptor, std::uint32_t events, void* source) {
   epoll_event event{events, {source}};
@@ -167,6 +169,12 @@ void EventLoop::activate_entry(Entry& entry) {
 }
 
 void EventLoop::execute_requests(TimePoint now) {
+  // Clients that keep sending wrong passwords must not delay the others.
+  if (acceptor_ != nullptr) {
+    std::ranges::stable_partition(active_entries_, [](const Entry* entry) {
+      return !entry->connection->get_client().has_failed_authentication;
+    });
+  }
   active_clients_.clear();
   for (Entry* entry : active_entries_) {
     Client& client = entry->connection->get_client();
@@ -219,14 +227,16 @@ void EventLoop::drop_connection(Entry& entry, std::string_view error) {
 // The tenant's largest connection may belong to another loop, which then closes it.
 void EventLoop::enforce_buffer_share() {
   const Tenant& tenant = *handle_.tenant;
-  for (Entry& entry : entries_) entry.connection->release_empty_buffers();
+  for (Entry& entry : entries_) entry.connection->shrink_buffers();
   const auto get_bytes = [](const Entry& entry) {
     return entry.connection->get_client().buffer_charge.get_amount();
   };
   const std::uint64_t connection_count = std::max(tenant.connections.used.load(), entries_.size());
   while (!entries_.empty() && tenant.buffer_bytes.is_exceeded()) {
     Entry& largest = *std::ranges::max_element(entries_, {}, get_bytes);
-    if (get_bytes(largest) <= kMinEvictedBytes ||
+    const bool is_small_tenant =
+        tenant.buffer_bytes.used <= tenant.buffer_bytes.total.limit / kSmallTenantDivisor;
+    if (get_bytes(largest) <= (is_small_tenant ? kMinEvictedBytes : 0) ||
         get_bytes(largest) < tenant.buffer_bytes.used / connection_count)
       return;
     drop_connection(largest, "OOM the tenant is at its share of gateway.max_buffer_size");

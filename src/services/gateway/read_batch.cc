@@ -63,30 +63,40 @@ std::size_t ReadBatch::prepare_replies(Run& run) {
   return total_bytes;
 }
 
-// The first changed value was read after all earlier ones, and so is kept if it fits its reply.
+// The first read takes effect in the first pass, and the last may in the second. So the first
+// changed value is kept if it fits its reply, and so is the first key that may have been erased.
+std::size_t ReadBatch::count_ordered_reads(Session& session, const Run& run) {
+  std::size_t count = 0;
+  while (count < run.count) {
+    const Lookup& lookup = lookups_[run.first + count];
+    const Version version = reads_[run.first + count].version;
+    if (lookup.result ? version == kAbsent || lookup.result->size != lookup.output.size()
+                      : version != kAbsent || !is_answer(lookup.result))
+      break;
+    ++count;
+    if (lookup.result
+            ? lookup.result->version != version
+            : count != 1 && count != run.count && erases_.may_have_erased(session, lookup.key))
+      break;
+  }
+  return count;
+}
+
 void ReadBatch::confirm_replies(Session& session, std::span<Run> runs) {
   const std::size_t first = runs.front().first;
   std::ignore = look_up_values(
       session, std::span(lookups_).subspan(first, runs.back().first + runs.back().count - first));
+  erases_.end_second_pass();
   for (Run& run : runs) {
     if (run.is_answered) continue;
-    std::size_t count = 0;
-    while (count < run.count) {
-      const Lookup& lookup = lookups_[run.first + count];
-      const Version version = reads_[run.first + count].version;
-      if (lookup.result ? version == kAbsent || lookup.result->size != lookup.output.size()
-                        : version != kAbsent || !is_answer(lookup.result))
-        break;
-      ++count;
-      if (lookup.result && lookup.result->version != version) break;
-    }
+    const std::size_t count = count_ordered_reads(session, run);
     if (count < run.count) run.client->output.truncate(reads_[run.first + count].reply_begin);
     finish_run(run, count);
   }
 }
 
 std::size_t ReadBatch::execute_reads(Session& session) {
-  if (runs_.empty()) return 0;
+  erases_.begin_first_pass();
   MutableBytes space = single_values_.reserve(runs_.size() * kSingleValueBytes);
   for (const Run& run : runs_) {
     if (run.count != 1) continue;
@@ -113,9 +123,13 @@ std::size_t ReadBatch::execute_reads(Session& session) {
       pass_bytes = 0;
     }
   }
+  clear_reads();
+  return std::exchange(answered_count_, 0);
+}
+
+void ReadBatch::clear_reads() {
   runs_.clear();
   count_ = 0;
-  return std::exchange(answered_count_, 0);
 }
 
 }  // namespace rackpool::gateway

@@ -3,9 +3,12 @@
 // The lookups of a batch take effect in no particular order, but a client's commands must. So it
 // looks each key up twice. The keys whose version has not changed had it between the two passes,
 // and so were read at one instant. The first pass also finds the sizes, so that the second copies
-// each value straight into its reply.
+// each value straight into its reply. A key that both passes miss may have had a value between
+// them. Unless the erase stripes rule that out, only a client's first or last read may be of such a
+// key.
 #pragma once
 
+#include "core/node/batch_calls.h"
 #include "services/gateway/tenant_store.h"
 
 namespace rackpool::gateway {
@@ -17,6 +20,7 @@ class ReadBatch {
 
   explicit ReadBatch(TenantStore& store) : store_(store) {}
 
+  [[nodiscard]] bool is_empty() const { return count_ == 0; }
   [[nodiscard]] bool is_full() const { return count_ == kCapacity; }
   // Adds the client's next request, which ends at `request_end` of its input. The requests of one
   // client are added consecutively.
@@ -30,6 +34,8 @@ class ReadBatch {
   // Answers and consumes a prefix of each client's requests, and sets `reads_singly` if the
   // first needs the general path. Returns their number. It never replies with an error.
   std::size_t execute_reads(Session& session);
+  // Leaves all requests in their clients' input.
+  void clear_reads();
 
  private:
   struct Run {
@@ -48,6 +54,8 @@ class ReadBatch {
   bool try_answer_single_read(Run& run);
   // Appends the replies without their values, shortens `run` to those, and returns their size.
   std::size_t prepare_replies(Run& run);
+  // Returns how many of the first reads of `run` have taken effect in order.
+  std::size_t count_ordered_reads(Session& session, const Run& run);
   void confirm_replies(Session& session, std::span<Run> runs);
   void finish_run(Run& run, std::size_t answered_count);
 
@@ -58,6 +66,7 @@ class ReadBatch {
   std::vector<Lookup> lookups_{kCapacity};
   std::vector<Read> reads_{kCapacity};
   ByteQueue single_values_;
+  EraseTracker erases_;
 };
 
 }  // namespace rackpool::gateway

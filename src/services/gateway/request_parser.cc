@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <utility>
 
 namespace rackpool::gateway {
 namespace {
@@ -103,6 +104,13 @@ std::optional<std::int64_t> parse_decimal(std::string_view text) {
   return state;
 }
 
+[[gnu::cold]] void RequestParser::peek_name(std::string_view input, std::size_t position) {
+  std::int64_t length = 0;
+  if (parse_header(input, position, '$', length) == State::complete &&
+      std::cmp_less_equal(length, input.size() - position))
+    arguments_.push_back(input.substr(position, length));
+}
+
 [[gnu::always_inline]] inline State RequestParser::parse_array(std::string_view input,
                                                                const RequestLimits& limits) {
   std::size_t position = 0;
@@ -111,6 +119,7 @@ std::optional<std::int64_t> parse_decimal(std::string_view text) {
     return state;
   const auto count = static_cast<std::size_t>(std::max<std::int64_t>(length, 0));
   if (count > limits.max_argument_count) [[unlikely]] {
+    peek_name(input, position);
     return report_oversized("the number of arguments", count, limits.max_argument_count, position,
                             {count, 0});
   }

@@ -58,7 +58,8 @@ class RequestParser {
 
   // The bytes of `input` that the caller may drop.
   [[nodiscard]] std::size_t get_consumed_bytes() const { return position_; }
-  // Of a complete request. There are none for a blank line or an empty array.
+  // Of a complete request. There are none for a blank line or an empty array. An oversized request
+  // has its name, if that has arrived.
   [[nodiscard]] Arguments get_arguments() const { return arguments_; }
   // If not, the arguments point into `input`, and outlive the next call.
   [[nodiscard]] bool is_inline() const { return is_inline_; }
@@ -69,6 +70,8 @@ class RequestParser {
 
  private:
   State parse_array(std::string_view input, const RequestLimits& limits);
+  // Adds the bulk string at `position` to the arguments, if it is complete.
+  void peek_name(std::string_view input, std::size_t position);
   // Parses the line at `position`: `type` and a number. Advances `position` if it is complete.
   State parse_header(std::string_view input, std::size_t& position, char type,
                      std::int64_t& number);

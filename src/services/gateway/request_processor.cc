@@ -9,6 +9,7 @@ namespace {
 
 using State = RequestParser::State;
 using Kind = Command::Kind;
+using std::chrono::steady_clock;
 
 constexpr std::size_t kMaxMergedCounterCount = 64;
 
@@ -54,36 +55,42 @@ bool RequestProcessor::collect_reads(Client& client, std::string_view input) {
 }
 
 // Any unusual time takes the general path, which has the exact errors.
-std::optional<ExpiryTime> RequestProcessor::get_write_expiry() {
+std::optional<Duration> RequestProcessor::parse_time_to_live() {
   const Arguments arguments = parser_.get_arguments();
   if (!has_short_name(arguments, "set")) return std::nullopt;
-  if (arguments.size() == 3) return ExpiryTime::never;
+  if (arguments.size() == 3) return Duration::zero();
   if (arguments.size() != 5) return std::nullopt;
   const bool is_in_seconds = is_keyword(arguments[3], "ex");
   const std::int64_t time = parse_decimal(arguments[4]).value_or(0);
   if ((!is_in_seconds && !is_keyword(arguments[3], "px")) || time <= 0 || time > INT32_MAX)
     return std::nullopt;
-  const Result<ExpiryTime> expiry =
-      session_->compute_expiry(std::chrono::milliseconds(time) * (is_in_seconds ? 1000 : 1));
-  return expiry ? std::optional(*expiry) : std::nullopt;
+  return std::chrono::milliseconds(time) * (is_in_seconds ? 1000 : 1);
 }
 
 bool RequestProcessor::collect_writes(Client& client, std::string_view input) {
   std::size_t position = 0;
   do {
-    const std::optional<ExpiryTime> expiry = get_write_expiry();
-    if (!expiry) break;
+    const std::optional<Duration> time_to_live = parse_time_to_live();
+    if (!time_to_live) break;
     const Arguments arguments = parser_.get_arguments();
     position += parser_.get_consumed_bytes();
-    writes_.add_write(client, arguments[1], arguments[2], *expiry, position);
-  } while (!writes_.is_full() && parse_next_array(input, position));
+    writes_.add_write(client, arguments[1], arguments[2], *time_to_live, position);
+  } while (writes_.can_extend_run() && parse_next_array(input, position));
   return position != 0;
 }
 
+bool RequestProcessor::confirm_tokens() {
+  store_.refresh_tokens(steady_clock::now());
+  session_ = store_.get_session().value_or(nullptr);
+  return session_ != nullptr && store_.get_token_serial() == token_serial_;
+}
+
+// The reads come first, since only writes wait for space.
 void RequestProcessor::execute_batches() {
-  if (session_ == nullptr) return;
-  command_count_ += writes_.execute_writes(*session_);
-  command_count_ += reads_.execute_reads(*session_);
+  if (!reads_.is_empty() && confirm_tokens()) command_count_ += reads_.execute_reads(*session_);
+  if (!writes_.is_empty() && confirm_tokens()) command_count_ += writes_.execute_writes(*session_);
+  reads_.clear_reads();
+  writes_.clear_writes();
 }
 
 std::string RequestProcessor::check_request(const Client& client, const Command* command,
@@ -108,31 +115,13 @@ void RequestProcessor::queue_request(Client& client, CommandQueue& queue, Argume
   client.make_reply_writer().add_status("QUEUED");
 }
 
-// Unlike an atomic erase, it works in a full pool and on damaged values.
-void RequestProcessor::erase_singly(Call& call) {
-  const Result<Session*> session = call.store.get_session();
-  if (!session) return call.fail_with_error(session.error());
-  std::int64_t erased_count = 0;
-  for (const std::string_view key : call.arguments.subspan(1)) {
-    call.store.report_progress();
-    Status status = (*session)->erase(call.store.make_key(key));
-    erased_count += status ? 1 : 0;
-    if (status || has_error(status, ErrorCode::not_found)) continue;
-    Error& error = status.error();
-    if (erased_count != 0)
-      error.message = fmt::format("{}; {} keys were erased before", error.describe(), erased_count);
-    return call.fail_with_error(error);
-  }
-  call.reply.add_integer(erased_count);
-}
-
 void RequestProcessor::execute_value_command(Call& call, const Command& command,
                                              std::string_view input) {
   const std::size_t first_bytes = parser_.get_consumed_bytes();
   const bool is_erase = command.name == "del" || command.name == "unlink";
   if (is_erase &&
       (call.arguments.size() == 2 || call.arguments.size() > 1 + kMaxAtomicWriteCount)) {
-    erase_singly(call);
+    erase_keys_separately(call);
     return call.client.take_requests(1, first_bytes);
   }
   std::size_t count = 1;
@@ -155,7 +144,7 @@ void RequestProcessor::execute_value_command(Call& call, const Command& command,
       call.client, store_,
       encoded.get_size() != 0 ? to_text(encoded.get_bytes()) : input.substr(0, position));
   if (is_erase && (has_error(status, ErrorCode::full) || has_error(status, ErrorCode::corrupt))) {
-    erase_singly(call);
+    erase_keys_separately(call);
   } else if (!status) {
     for (std::size_t index = 0; index < count; ++index) call.fail_with_error(status.error());
   }
@@ -183,6 +172,14 @@ void RequestProcessor::execute_request(Client& client, std::string_view input) {
   client.take_requests(1, parser_.get_consumed_bytes());
 }
 
+// A request whose name has not arrived may be a WATCH.
+void RequestProcessor::refuse_oversized_request(Client& client) {
+  const Arguments arguments = parser_.get_arguments();
+  client.has_failed_watch |= arguments.empty() || is_keyword(arguments[0], "watch");
+  refuse_request(client, parser_.get_error());
+  client.remainder = parser_.get_remainder();
+}
+
 void RequestProcessor::run_step(Client& client) {
   const std::string_view input = to_text(client.input.get_bytes());
   const bool is_discarding = !client.remainder.is_empty();
@@ -201,39 +198,40 @@ void RequestProcessor::run_step(Client& client) {
     ++store_.get_directory().get_counters().dropped_connection_count;
     return client.close_with_error(parser_.get_error());
   }
-  if (state == State::oversized) {
-    refuse_request(client, parser_.get_error());
-    client.remainder = parser_.get_remainder();
-  }
+  if (state == State::oversized) refuse_oversized_request(client);
   if (const std::size_t bytes = parser_.get_consumed_bytes(); bytes != 0)
     client.take_requests(1, bytes);
   if (state == State::incomplete) client.has_request = false;
 }
 
+// All tenants' new connections share the loop of the unauthenticated ones.
+bool RequestProcessor::should_end_round(TimePoint deadline) const {
+  const Tenant& tenant = store_.get_tenant();
+  if (tenant.buffer_bytes.is_exceeded() || store_.get_token_serial() != token_serial_) return true;
+  const TimePoint now = steady_clock::now();
+  return tenant.name.empty() ? now >= deadline : session_ != nullptr && store_.needs_refresh(now);
+}
+
 Client* RequestProcessor::process_requests(std::span<Client* const> clients, TimePoint deadline) {
   session_ = store_.get_session().value_or(nullptr);
-  const TenantShare& share = store_.get_tenant().buffer_bytes;
+  token_serial_ = store_.get_token_serial();
   pending_clients_.assign(clients.begin(), clients.end());
   Client* next_client = nullptr;
   bool has_run_step = false;
   for (bool is_first_round = true; next_client == nullptr; is_first_round = false) {
     std::erase_if(pending_clients_,
                   [this](const Client* client) { return !can_continue(*client); });
-    if (pending_clients_.empty() ||
-        (!is_first_round && std::chrono::steady_clock::now() >= deadline))
-      break;
+    if (pending_clients_.empty() || (!is_first_round && steady_clock::now() >= deadline)) break;
     for (Client* client : pending_clients_) {
-      if (std::exchange(has_run_step, true) && session_ != nullptr &&
-          store_.needs_refresh(std::chrono::steady_clock::now())) {
+      if (std::exchange(has_run_step, true) && should_end_round(deadline)) {
         next_client = client;
         break;
       }
       run_step(*client);
       client->update_buffer_charge();
-      if (share.is_exceeded()) break;
     }
     execute_batches();
-    if (share.is_exceeded()) break;
+    if (Client* const client = writes_.take_unanswered_client()) next_client = client;
   }
   if (command_count_ != 0)
     store_.get_directory().get_counters().command_count += std::exchange(command_count_, 0);

@@ -3,7 +3,8 @@
 //
 // It works in rounds. In each, a client contributes its next run of GETs or SETs to a batch, or
 // executes one other command. A round's batches are complete before the next round begins, so a
-// client's commands take effect in order.
+// client's commands take effect in order. Another client's command may delay a batch, so the tokens
+// are checked again before it executes.
 #pragma once
 
 #include "services/gateway/command.h"
@@ -25,7 +26,9 @@ class RequestProcessor {
   // Runs rounds until no client can continue, one has ended after `deadline`, or the tenant's
   // buffers exceed its share. The store's tokens must have been refreshed, and no client may be
   // revoked.
-  // It also ends once the tokens need a refresh, and then returns the client whose step was next.
+  // It ends within a round once the tokens need a refresh or have changed, the share is exceeded,
+  // or unauthenticated clients have reached `deadline`. It then returns the client whose step was
+  // next.
   Client* process_requests(std::span<Client* const> clients, TimePoint deadline);
 
  private:
@@ -33,11 +36,15 @@ class RequestProcessor {
   // Both start with the parsed request, and return false if that does not belong in the batch.
   bool collect_reads(Client& client, std::string_view input);
   bool collect_writes(Client& client, std::string_view input);
-  // Returns nullopt unless the parsed request is an unconditional SET.
-  std::optional<ExpiryTime> get_write_expiry();
+  // Returns nullopt unless the parsed request is an unconditional SET, and zero if it has no time.
+  std::optional<Duration> parse_time_to_live();
   // Parses the request at `position` of `input`. Returns whether it is a complete array.
   bool parse_next_array(std::string_view input, std::size_t position);
+  // Refreshes the tokens if necessary. Returns whether they are those of the start of the call.
+  bool confirm_tokens();
   void execute_batches();
+  [[nodiscard]] bool should_end_round(TimePoint deadline) const;
+  void refuse_oversized_request(Client& client);
 
   void execute_request(Client& client, std::string_view input);
   // Returns the error with which the request is refused, if any.
@@ -45,11 +52,11 @@ class RequestProcessor {
                                                  Arguments arguments);
   static void queue_request(Client& client, CommandQueue& queue, Arguments arguments);
   void execute_value_command(Call& call, const Command& command, std::string_view input);
-  static void erase_singly(Call& call);
 
   TenantStore& store_;
   // Null while the pool is unusable, in which case every command is executed alone, and fails.
   Session* session_ = nullptr;
+  std::uint64_t token_serial_ = 0;
   RequestParser parser_;
   ReadBatch reads_;
   WriteBatch writes_;

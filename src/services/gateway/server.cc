@@ -47,7 +47,7 @@ Result<std::unique_ptr<Server>> Server::start_server(Node& node, const Options& 
     state.acceptor.tls_identity = std::move(identity);
   }
   for (const std::string& address : options.addresses) {
-    RACKPOOL_ASSIGN(listener, Listener::bind_address(address));
+    RACKPOOL_ASSIGN(listener, Listener::bind_address(address, options));
     state.acceptor.listeners.push_back(std::move(listener));
   }
   RACKPOOL_TRY(EventLoop::start_loop(state.threads, state.acceptor_loop, &state.acceptor));

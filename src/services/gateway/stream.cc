@@ -6,6 +6,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
@@ -59,12 +60,24 @@ Result<Listener> bind_unix_socket(const std::string& path) {
   return Listener{std::move(socket), path};
 }
 
+bool has_ipv4_address(const Options& options, std::uint16_t port) {
+  return port != 0 && std::ranges::any_of(options.addresses, [port](const std::string& address) {
+           if (is_socket_path(address)) return false;
+           const auto endpoints = tcp::resolve_address(address);
+           return endpoints && endpoints->front().address().is_v4() &&
+                  endpoints->front().port() == port;
+         });
+}
+
 // Accepted sockets inherit the options.
-Result<Listener> bind_tcp_socket(const std::string& address) {
+Result<Listener> bind_tcp_socket(const std::string& address, const Options& options) {
   RACKPOOL_ASSIGN(endpoints, tcp::resolve_address(address));
   tcp::Endpoint& endpoint = endpoints.front();
   FileDescriptor socket(::socket(endpoint.protocol().family(), kSocketFlags, 0));
   set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  // Otherwise [::] takes the port for IPv4 too.
+  if (endpoint.address().is_v6() && has_ipv4_address(options, endpoint.port()))
+    set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
   set_option(socket.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
@@ -117,6 +130,18 @@ std::optional<std::size_t> Stream::send_bytes(Bytes bytes) {
   return total_bytes;
 }
 
+bool Stream::has_unread_bytes() const {
+  int byte_count = 0;
+  return ::ioctl(socket_.get(), FIONREAD, &byte_count) == 0 && byte_count > 0;
+}
+
+// OpenSSL has a buffer for each direction, and one for a handshake's messages.
+std::size_t Stream::estimate_buffer_bytes() const {
+  if (!tls_) return 0;
+  if (::SSL_is_init_finished(tls_.get()) == 0) return 3 * kMinReceiveBytes;
+  return ::SSL_has_pending(tls_.get()) != 0 ? kMinReceiveBytes : 0;
+}
+
 void Stream::end_output() {
   if (tls_ && ::SSL_shutdown(tls_.get()) < 0) ::ERR_clear_error();
   // Any further input is only discarded.
@@ -166,16 +191,19 @@ Status TlsIdentity::load_context() {
 }
 
 SSL_CTX* TlsIdentity::get_context() {
-  if (get_file_times() != file_times_) {
-    if (const Status status = load_context(); !status)
+  const bool has_changed = get_file_times() != file_times_;
+  if (has_changed || has_failed_load_) {
+    const Status status = load_context();
+    has_failed_load_ = !status;
+    if (!status && has_changed)
       spdlog::warn("the gateway keeps its previous certificate: {}", status.error().describe());
   }
   return context_.get();
 }
 
-Result<Listener> Listener::bind_address(const std::string& address) {
+Result<Listener> Listener::bind_address(const std::string& address, const Options& options) {
   Result<Listener> listener =
-      is_socket_path(address) ? bind_unix_socket(address) : bind_tcp_socket(address);
+      is_socket_path(address) ? bind_unix_socket(address) : bind_tcp_socket(address, options);
   if (listener && ::listen(listener->socket.get(), SOMAXCONN) != 0)
     listener = make_system_error("listen");
   if (listener) return listener;

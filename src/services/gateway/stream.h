@@ -31,6 +31,9 @@ class Stream {
   [[nodiscard]] std::optional<std::size_t> send_bytes(Bytes bytes);
   // Whether the last `receive_bytes` must be repeated when the socket is writable.
   [[nodiscard]] bool is_receive_blocked_by_output() const { return is_receive_blocked_by_output_; }
+  [[nodiscard]] bool has_unread_bytes() const;
+  // Of an unfinished handshake or record.
+  [[nodiscard]] std::size_t estimate_buffer_bytes() const;
   // Tells the peer that nothing more is sent.
   void end_output();
 
@@ -45,7 +48,8 @@ class TlsIdentity {
  public:
   [[nodiscard]] static Result<TlsIdentity> load_files(const Options& options);
 
-  // Loads the files again if they have changed, and keeps the previous ones if that fails.
+  // Loads the files again if they have changed. If that fails, it keeps the previous ones, and
+  // tries again at the next call.
   [[nodiscard]] SSL_CTX* get_context();
 
  private:
@@ -59,12 +63,14 @@ class TlsIdentity {
   std::filesystem::path certificate_file_;
   std::filesystem::path key_file_;
   FileTimes file_times_{};
+  bool has_failed_load_ = false;
   std::shared_ptr<SSL_CTX> context_;
 };
 
 struct Listener {
-  // Binds one of Options::addresses.
-  [[nodiscard]] static Result<Listener> bind_address(const std::string& address);
+  // Binds one of `options.addresses`.
+  [[nodiscard]] static Result<Listener> bind_address(const std::string& address,
+                                                     const Options& options);
 
   FileDescriptor socket;
   // With the port that was chosen for port 0.

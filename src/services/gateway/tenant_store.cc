@@ -5,6 +5,14 @@
 
 namespace rackpool::gateway {
 
+tl::unexpected<Error> make_conflict_error() {
+  return make_error(ErrorCode::timeout, "other clients kept changing the keys");
+}
+
+tl::unexpected<Error> make_share_error() {
+  return make_error(ErrorCode::full, "the tenant is at its share of gateway.max_buffer_size");
+}
+
 // The session may be that of an earlier incarnation.
 Result<std::vector<TokenHash>> TenantStore::read_tokens(std::string_view tenant) {
   if (session_) {
@@ -20,7 +28,7 @@ Result<std::vector<TokenHash>> TenantStore::read_tokens(std::string_view tenant)
 void TenantStore::refresh_tokens(TimePoint now) {
   if (!needs_refresh(now)) return;
   Result<std::vector<TokenHash>> tokens = read_tokens(tenant_->name);
-  if (tokens) refresh_time_ = now + kTokenCacheDuration;
+  if (tokens) refresh_time_ = now + kTokenCacheDuration / 2;
   if (tokens && (!tokens_ || *tokens != *tokens_)) ++token_serial_;
   tokens_ = std::move(tokens);
 }

@@ -9,6 +9,12 @@
 
 namespace rackpool::gateway {
 
+// A command stops repeating after this time, and fails with `timeout`.
+inline constexpr Duration kRetryTimeout = std::chrono::seconds(5);
+
+[[nodiscard]] tl::unexpected<Error> make_conflict_error();
+[[nodiscard]] tl::unexpected<Error> make_share_error();
+
 // One thread uses it at a time. No call waits for a rejoin.
 class TenantStore {
  public:
@@ -22,11 +28,14 @@ class TenantStore {
 
   // Call it after receiving requests, with a later `now`, and before executing them.
   void refresh_tokens(TimePoint now);
+  // Until then, they stay valid for half of kTokenCacheDuration, in which a batch can commit.
   [[nodiscard]] bool needs_refresh(TimePoint now) const {
     return now >= refresh_time_ && !tenant_->name.empty();
   }
   // Makes the next refresh read the tokens, which may lack a new one.
   void expire_tokens() { refresh_time_ = {}; }
+  // It rises with each change of the tokens.
+  [[nodiscard]] std::uint64_t get_token_serial() const { return token_serial_; }
   // False while the tokens cannot be read, since `get_session` then fails.
   [[nodiscard]] bool is_revoked(Client& client) const;
   [[nodiscard]] Result<std::vector<TokenHash>> read_tokens(std::string_view tenant);
@@ -36,7 +45,7 @@ class TenantStore {
   // Counts a command that the pool has failed, and prepares a new session after a fence.
   void record_failure(const Error& error);
 
-  // A command that makes a round trip for each key calls the second between keys, so that the
+  // A command with many round trips calls the second between them, so that the
   // thread's periodic work continues.
   void set_progress_handler(std::function<void()> handler) {
     progress_handler_ = std::move(handler);
@@ -49,7 +58,6 @@ class TenantStore {
   std::shared_ptr<Tenant> tenant_;
   std::optional<Session> session_;
   Result<std::vector<TokenHash>> tokens_ = make_error(ErrorCode::unavailable);
-  // Rises with each change of `tokens_`.
   std::uint64_t token_serial_ = 0;
   TimePoint refresh_time_{};
   std::function<void()> progress_handler_ = [] {};

@@ -3,7 +3,7 @@
 #include "core/base/backoff.h"
 #include "core/base/errors.h"
 #include "core/base/placeholder.h"
-#include "core/node/access.h"
+#include "core/node/batch_calls.h"
 
 namespace rackpool::gateway {
 namespace {
@@ -19,7 +19,11 @@ constexpr std::size_t kMaxKeyCount = kTenantLimits.max_argument_count;
 // Less is not worth a charge, and is never refused.
 constexpr std::size_t kMinChargedBytes = 256 << 10;
 constexpr int kImmediateRetryCount = 4;
-constexpr Duration kConflictTimeout = 5s;
+// Estimates an entry, with its spare capacity, its index and its lookup.
+constexpr std::size_t kEntryBytes = 512;
+// Of one run of the commands, which only compute. It is checked after each kTimedCommandCount.
+constexpr Duration kRunTimeout = 10s;
+constexpr std::size_t kTimedCommandCount = 64;
 
 }  // namespace
 
@@ -49,10 +53,29 @@ const std::optional<Transaction::Value>& Transaction::read_entry(std::string_vie
 }
 
 std::optional<Transaction::Value> Transaction::find_value(std::string_view key) {
-  const std::optional<Value>& value = read_entry(key, true);
-  reply_bytes_ += value ? value->bytes.size() : 0;
+  return read_entry(key, true);
+}
+
+bool Transaction::reserve_reply_value(std::size_t value_bytes) {
+  reply_value_bytes_ += value_bytes;
+  reply_bytes_ += value_bytes;
   if (status_) status_ = reserve_memory(loaded_values_.get_size());
-  return status_ ? value : std::nullopt;
+  return status_.has_value();
+}
+
+bool Transaction::finish_command(std::size_t reply_bytes) {
+  reply_bytes_ = reply_bytes;
+  if (status_) status_ = reserve_memory(loaded_values_.get_size());
+  if (status_ && ++command_count_ % kTimedCommandCount == 0) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    run_deadline_ = std::min(run_deadline_, now + kRunTimeout);
+    if (now >= run_deadline_) {
+      status_ = make_error(ErrorCode::invalid_argument,
+                           concatenate("the commands compute for more than ", kRunTimeout / 1s,
+                                       " s; nothing was executed"));
+    }
+  }
+  return status_.has_value();
 }
 
 std::optional<ExpiryTime> Transaction::find_expiry(std::string_view key) {
@@ -89,13 +112,18 @@ bool Transaction::erase_value(std::string_view key) {
 
 void Transaction::erase_placeholder(std::string_view key) { get_entry(key).is_written = true; }
 
-std::string_view Transaction::keep_bytes(std::string bytes) {
-  reply_bytes_ += sizeof(std::string) + bytes.size();
-  return *kept_bytes_.emplace_back(std::make_unique<std::string>(std::move(bytes)));
+void Transaction::put_copy(std::string_view key, Value value) {
+  std::vector<char>& bytes = get_entry(key).copied_bytes;
+  copied_bytes_ -= bytes.capacity();
+  bytes.assign(value.bytes.begin(), value.bytes.end());
+  copied_bytes_ += bytes.capacity();
+  put_value(key, {{bytes.data(), bytes.size()}, value.expiry});
 }
 
 ExpiryTime Transaction::compute_expiry(Duration time_to_live) {
-  const Result<ExpiryTime> expiry = session_->compute_expiry(time_to_live);
+  // This run will be repeated, so it saves the request.
+  if (needs_load_) return kMaxValueExpiry;
+  const Result<ExpiryTime> expiry = converter_.compute_expiry(*session_, time_to_live);
   if (!expiry) status_ = tl::unexpected(expiry.error());
   return expiry.value_or(ExpiryTime::never);
 }
@@ -105,21 +133,26 @@ Duration Transaction::get_time_to_live(ExpiryTime expiry) {
 }
 
 Status Transaction::reserve_memory(std::size_t loaded_bytes) {
-  if (std::max(loaded_bytes, reply_bytes_) > kMaxTotalBytes) {
+  if (std::max(loaded_bytes, reply_value_bytes_) > kMaxTotalBytes) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate("the values of the reply exceed ", kMaxTotalBytes, " bytes"));
   }
-  const std::size_t bytes = loaded_bytes + reply_bytes_;
-  if (bytes < kMinChargedBytes || charge_.try_set_amount(bytes)) return {};
-  return make_error(ErrorCode::full, "the tenant is at its share of gateway.max_buffer_size");
+  const std::size_t bytes =
+      loaded_bytes + reply_bytes_ + copied_bytes_ + entries_.size() * kEntryBytes;
+  // Other threads share the counters, so the charge rises in steps.
+  if (bytes < kMinChargedBytes || bytes <= charge_.get_amount() ||
+      charge_.try_set_amount(bytes + kMinChargedBytes / 4))
+    return {};
+  return make_share_error();
 }
 
 // A value's size is known only from a lookup, so it repeats until each value has fit its buffer.
-Status Transaction::load_entries() {
+Status Transaction::load_entries(TimePoint deadline) {
   const std::size_t initial_bytes =
       std::min(kInitialValueBytes, kInitialTotalBytes / entries_.size());
   std::vector<Lookup> lookups;
-  for (bool has_fit = false; !std::exchange(has_fit, true);) {
+  for (int load_count = 1;; ++load_count) {
+    bool has_fit = true;
     std::size_t total_bytes = 0;
     for (Entry& entry : entries_) {
       if (entry.needs_bytes) entry.buffer_bytes = std::max(entry.buffer_bytes, initial_bytes);
@@ -134,7 +167,8 @@ Status Transaction::load_entries() {
       lookups.push_back({store_.make_key(entry.key), space.first(entry.buffer_bytes)});
       space = space.subspan(entry.buffer_bytes);
     }
-    RACKPOOL_TRY(detail::Access::get_snapshot_with_placeholders(*session_, lookups));
+    const Status status = get_snapshot_until(*session_, lookups, deadline);
+    RACKPOOL_TRY(has_error(status, ErrorCode::timeout) ? make_conflict_error() : status);
     auto lookup = lookups.begin();
     for (Entry& entry : entries_) {
       if (!entry.is_read) continue;
@@ -152,8 +186,10 @@ Status Transaction::load_entries() {
       entry.buffer_bytes = std::min(std::max(result->size, 2 * output.size()), kMaxValueBytes);
       has_fit = false;
     }
+    if (has_fit) return {};
+    if (load_count > kImmediateRetryCount && std::chrono::steady_clock::now() >= deadline)
+      return make_conflict_error();
   }
-  return {};
 }
 
 Status Transaction::commit_entry(const Entry& entry) {
@@ -195,32 +231,45 @@ Status Transaction::commit_writes() {
   return session_->put_atomic(writes);
 }
 
+void Transaction::begin_run() {
+  for (Entry& entry : entries_) {
+    entry.is_written = false;
+    entry.written.reset();
+  }
+  reply_bytes_ = 0;
+  reply_value_bytes_ = 0;
+  run_deadline_ = TimePoint::max();
+  converter_ = {};
+}
+
 Status Transaction::run_commands(const std::function<void()>& run) {
   RACKPOOL_ASSIGN(session, store_.get_session());
   session_ = session;
   Runtime& runtime = get_system_runtime();
   Backoff backoff(runtime, 4us, 1ms);
   TimePoint deadline = TimePoint::max();
-  for (int conflict_count = 0;;) {
-    for (Entry& entry : entries_) {
-      entry.is_written = false;
-      entry.written.reset();
-    }
-    kept_bytes_.clear();
-    reply_bytes_ = 0;
+  Duration min_commit_timeout{};
+  for (int failure_count = 0;;) {
+    begin_run();
     run();
     RACKPOOL_TRY(status_);
+    const TimePoint now = runtime.get_time();
+    deadline = std::min(deadline, now + kRetryTimeout);
     if (!std::exchange(needs_load_, false)) {
+      const Duration time_to_live = converter_.get_min_time_to_live();
+      const Duration commit_timeout = std::max(
+          min_commit_timeout,
+          time_to_live == Duration::max() ? kRetryTimeout : compute_commit_timeout(time_to_live));
+      const CommitDeadline commit_deadline(*session_, now + commit_timeout);
       Status status = commit_writes();
-      if (!has_error(status, ErrorCode::conflict)) return status;
-      if (++conflict_count > kImmediateRetryCount) {
-        deadline = std::min(deadline, runtime.get_time() + kConflictTimeout);
-        if (runtime.get_time() >= deadline)
-          return make_error(ErrorCode::timeout, "other clients kept changing the keys");
-        backoff.sleep();
-      }
+      const bool is_late = has_error(status, ErrorCode::timeout);
+      if (!is_late && !has_error(status, ErrorCode::conflict)) return status;
+      if (is_late) min_commit_timeout = kCommitTimeoutFactor * commit_timeout;
+      if (runtime.get_time() >= deadline && (failure_count != 0 || commit_timeout >= kRetryTimeout))
+        return is_late ? status : make_conflict_error();
+      if (++failure_count > kImmediateRetryCount) backoff.sleep();
     }
-    RACKPOOL_TRY(load_entries());
+    RACKPOOL_TRY(load_entries(deadline));
   }
 }
 

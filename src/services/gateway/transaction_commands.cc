@@ -44,11 +44,8 @@ void execute_exec(Call& call) {
 void execute_watch(Call& call) {
   Client& client = call.client;
   if (client.queue) return call.reply.add_error("ERR WATCH inside MULTI is not allowed");
-  for (const std::string_view key : call.arguments.subspan(1)) {
-    if (const Status status = add_watch(client, call.store, key); !status)
-      return call.fail_with_error(status.error());
-  }
-  call.reply.add_ok();
+  const Status status = add_watches(client, call.store, call.arguments.subspan(1));
+  status ? call.reply.add_ok() : call.fail_with_error(status.error());
 }
 
 // After MULTI it has no effect, since EXEC checks the watches first.

@@ -45,7 +45,8 @@ std::optional<Duration> parse_time_to_live(Call& call, std::string_view text, Ti
 }
 
 void add_value(Call& call, const std::optional<Value>& value) {
-  value ? call.reply.add_bulk(value->bytes) : call.reply.add_null();
+  if (!value) return call.reply.add_null();
+  if (call.transaction->reserve_reply_value(value->bytes.size())) call.reply.add_bulk(value->bytes);
 }
 
 // A value whose time to live is zero is erased at once. Like every put, it replaces a placeholder.
@@ -169,8 +170,7 @@ void increment_value(Call& call, std::int64_t increment) {
   if (!number) return call.reply.add_error(kIntegerError);
   if (__builtin_add_overflow(*number, increment, &*number))
     return call.reply.add_error("ERR increment or decrement would overflow");
-  transaction.put_value(call.arguments[1],
-                        {transaction.keep_bytes(fmt::to_string(*number)), value.expiry});
+  transaction.put_copy(call.arguments[1], {fmt::to_string(*number), value.expiry});
   call.reply.add_integer(*number);
 }
 
@@ -213,9 +213,9 @@ void execute_incrbyfloat(Call& call) {
   std::string_view text(buffer.data(), std::snprintf(buffer.data(), buffer.size(), "%.17Lf", sum));
   text = text.substr(0, text.find_last_not_of('0') + 1);
   if (text.ends_with('.')) text.remove_suffix(1);
-  text = transaction.keep_bytes(std::string(text == "-0" ? "0" : text));
-  transaction.put_value(call.arguments[1], {text, value.expiry});
-  call.reply.add_bulk(text);
+  if (text == "-0") text = "0";
+  transaction.put_copy(call.arguments[1], {text, value.expiry});
+  add_value(call, Value{text});
 }
 
 struct ExpireConditions {

@@ -2,24 +2,26 @@
 
 #include <cstring>
 
+#include "core/base/backoff.h"
 #include "core/base/errors.h"
 #include "core/base/placeholder.h"
-#include "core/node/access.h"
+#include "core/node/batch_calls.h"
+#include "services/gateway/command.h"
 
 namespace rackpool::gateway {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Estimates a node of WatchedKeys.
-constexpr std::size_t kWatchOverheadBytes = 96;
+// Estimates a node of WatchedKeys, and an element of WatchRenewer. Each has a copy of the key.
+constexpr std::size_t kWatchOverheadBytes = 160;
 // From a placeholder's last WATCH or renewal. It frees those that a dead gateway has not released.
 constexpr Duration kPlaceholderTimeToLive = 10s;
 // A pass renews the placeholders with less time left. With the next constant, a watch survives an
 // outage of 5 s.
 constexpr Duration kRenewalTimeToLive = 7s;
 constexpr Duration kRenewalPassInterval = 1s;
-constexpr std::size_t kRenewalBatchSize = 256;
+constexpr std::size_t kBatchSize = 256;
 
 struct SharedWatch {
   // Never zero.
@@ -37,77 +39,163 @@ SharedWatch decode_watch(const Transaction::Value& placeholder) {
   return watch;
 }
 
-void put_placeholder(Transaction& transaction, std::string_view key, const SharedWatch& watch,
-                     ExpiryTime expiry) {
-  std::string bytes(to_text(std::as_bytes(std::span(&watch, 1))));
-  transaction.put_value(key,
-                        {transaction.keep_bytes(std::move(bytes)), add_placeholder_bit(expiry)});
-}
-
 Version find_watched_version(Transaction& transaction, std::string_view key) {
   const std::optional<Transaction::Value> placeholder = transaction.find_placeholder(key);
   return placeholder ? decode_watch(*placeholder).get_version() : transaction.find_version(key);
 }
 
-Version register_watch(Transaction& transaction, std::string_view key) {
-  const std::optional<Transaction::Value> placeholder = transaction.find_placeholder(key);
-  if (transaction.needs_load() || transaction.find_expiry(key))
-    return transaction.find_version(key);
-  SharedWatch watch = placeholder ? decode_watch(*placeholder)
-                                  : SharedWatch{get_system_runtime().get_random() | 1, 0};
-  ++watch.watch_count;
-  put_placeholder(transaction, key, watch, transaction.compute_expiry(kPlaceholderTimeToLive));
-  return watch.get_version();
+// The work on one watched key.
+struct WatchUpdate {
+  std::string_view key;
+  // What the watch compares.
+  Version version;
+  // The bytes of the key's placeholder, as loaded and then as written.
+  SharedWatch watch{};
+  bool is_done = false;
+};
+
+// What a WatchUpdate writes, on the condition that its key is unchanged.
+struct Change {
+  enum class Kind { none, put, erase };
+
+  Kind kind = Kind::none;
+  // Of a put, without kPlaceholderBit. `never` stands for kPlaceholderTimeToLive from now.
+  ExpiryTime expiry = ExpiryTime::never;
+};
+
+// Receives the update, and its key's value or placeholder, which has the version kAbsent if there
+// is none.
+using PlanChange = std::function<Change(WatchUpdate&, const ValueInfo&)>;
+
+// Makes one attempt at each of `updates` that is not done, in the round trips of one. A conflict is
+// no error.
+Status attempt_updates(TenantStore& store, std::span<WatchUpdate> updates, const PlanChange& plan) {
+  RACKPOOL_ASSIGN(session, store.get_session());
+  std::vector<WatchUpdate*> pending_updates;
+  std::vector<Lookup> lookups;
+  for (WatchUpdate& update : updates) {
+    if (update.is_done) continue;
+    pending_updates.push_back(&update);
+    lookups.push_back(
+        {store.make_key(update.key), std::as_writable_bytes(std::span(&update.watch, 1))});
+  }
+  RACKPOOL_TRY(look_up_with_placeholders(*session, lookups));
+  struct Writes {
+    std::vector<Write> writes;
+    std::vector<WatchUpdate*> updates;
+  } puts, erases;
+  ExpiryConverter converter;
+  Status status;
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    const auto& [key, bytes, offset, result] = lookups[index];
+    if (!result && !has_error(result, ErrorCode::not_found)) {
+      status = tl::unexpected(result.error());
+      continue;
+    }
+    const ValueInfo info = result.value_or(ValueInfo{.version = kAbsent});
+    Change change = plan(*pending_updates[index], info);
+    pending_updates[index]->is_done = change.kind == Change::Kind::none;
+    if (change.kind == Change::Kind::none) continue;
+    if (change.kind == Change::Kind::put && change.expiry == ExpiryTime::never) {
+      RACKPOOL_ASSIGN(expiry, converter.compute_expiry(*session, kPlaceholderTimeToLive));
+      change.expiry = expiry;
+    }
+    Writes& batch = change.kind == Change::Kind::put ? puts : erases;
+    batch.writes.push_back({key, bytes, info.version, {}, add_placeholder_bit(change.expiry)});
+    batch.updates.push_back(pending_updates[index]);
+  }
+  // Each write has its own result.
+  if (!puts.writes.empty()) std::ignore = session->put_batch(puts.writes);
+  erase_values(*session, erases.writes);
+  for (const Writes* batch : {&puts, &erases}) {
+    for (std::size_t index = 0; index < batch->writes.size(); ++index) {
+      const Result<Version>& result = batch->writes[index].result;
+      batch->updates[index]->is_done = result.has_value();
+      if (!result && !has_error(result, ErrorCode::conflict) &&
+          !has_error(result, ErrorCode::not_found))
+        status = tl::unexpected(result.error());
+    }
+  }
+  return status;
 }
 
-void unregister_watch(Transaction& transaction, std::string_view key, Version version) {
-  const std::optional<Transaction::Value> placeholder = transaction.find_placeholder(key);
-  if (!placeholder) return;
-  SharedWatch watch = decode_watch(*placeholder);
-  if (watch.get_version() != version) return;
-  if (--watch.watch_count == 0) return transaction.erase_placeholder(key);
-  put_placeholder(transaction, key, watch, placeholder->expiry);
+// Repeats that until all of at most kBatchSize `updates`, whose keys are distinct, are done.
+Status complete_updates(TenantStore& store, std::span<WatchUpdate> updates,
+                        const PlanChange& plan) {
+  constexpr int kImmediateRetryCount = 4;
+  Runtime& runtime = get_system_runtime();
+  Backoff backoff(runtime, 4us, 1ms);
+  const TimePoint deadline = runtime.get_time() + kRetryTimeout;
+  for (int attempt_count = 1;; ++attempt_count) {
+    RACKPOOL_TRY(attempt_updates(store, updates, plan));
+    if (std::ranges::all_of(updates, &WatchUpdate::is_done)) return {};
+    if (attempt_count <= kImmediateRetryCount) continue;
+    if (runtime.get_time() >= deadline) return make_conflict_error();
+    backoff.sleep();
+  }
 }
 
-// Each write is conditional, so it never restores a placeholder that has been replaced or expired.
+bool has_own_placeholder(const WatchUpdate& update, const ValueInfo& info) {
+  return is_placeholder(info.expiry) && update.watch.get_version() == update.version;
+}
+
+Change plan_registration(WatchUpdate& update, const ValueInfo& info) {
+  if (info.version == kAbsent) {
+    update.watch = {get_system_runtime().get_random() | 1, 0};
+  } else if (!is_placeholder(info.expiry)) {
+    update.version = info.version;
+    return {};
+  }
+  ++update.watch.watch_count;
+  update.version = update.watch.get_version();
+  return {Change::Kind::put};
+}
+
+Change plan_release(WatchUpdate& update, const ValueInfo& info) {
+  if (!has_own_placeholder(update, info)) return {};
+  if (--update.watch.watch_count == 0) return {Change::Kind::erase};
+  return {Change::Kind::put, remove_placeholder_bit(info.expiry)};
+}
+
+// It never restores a placeholder that has been replaced or has expired.
 Status renew_placeholders(TenantStore& store,
                           std::span<const std::pair<std::string, std::uint64_t>> watches) {
   RACKPOOL_ASSIGN(session, store.get_session());
-  std::vector<SharedWatch> stored_watches(watches.size());
-  std::vector<Lookup> lookups;
-  lookups.reserve(watches.size());
-  for (std::size_t index = 0; index < watches.size(); ++index) {
-    lookups.push_back({store.make_key(watches[index].first),
-                       std::as_writable_bytes(std::span(&stored_watches[index], 1))});
-  }
-  RACKPOOL_TRY(detail::Access::get_snapshot_with_placeholders(*session, lookups));
-  RACKPOOL_ASSIGN(expiry, session->compute_expiry(kPlaceholderTimeToLive));
-  std::vector<Write> writes;
-  for (std::size_t index = 0; index < watches.size(); ++index) {
-    const auto& [key, bytes, offset, result] = lookups[index];
-    if (!result || !is_placeholder(result->expiry) ||
-        stored_watches[index].id != watches[index].second ||
-        session->get_time_to_live(remove_placeholder_bit(result->expiry)) >= kRenewalTimeToLive)
-      continue;
-    writes.emplace_back(Write{key, bytes, result->version}).expiry = add_placeholder_bit(expiry);
-  }
-  if (writes.empty()) return {};
-  Status status = session->put_batch(writes);
-  return has_error(status, ErrorCode::conflict) ? Status() : status;
+  std::vector<WatchUpdate> updates;
+  updates.reserve(watches.size());
+  for (const auto& [key, id] : watches) updates.push_back({key, {0, id}});
+  return attempt_updates(
+      store, updates, [&client_session = *session](WatchUpdate& update, const ValueInfo& info) {
+        const bool is_due = has_own_placeholder(update, info) &&
+                            client_session.get_time_to_live(remove_placeholder_bit(info.expiry)) <
+                                kRenewalTimeToLive;
+        return Change{is_due ? Change::Kind::put : Change::Kind::none};
+      });
 }
 
 }  // namespace
 
-Status add_watch(Client& client, TenantStore& store, std::string_view key) {
-  if (client.watched_keys.contains(key)) return {};
-  store.report_progress();
-  Version version;
-  Transaction transaction(store);
-  Status status = transaction.run_commands([&] { version = register_watch(transaction, key); });
-  client.has_failed_watch |= !status;
-  RACKPOOL_TRY(status);
-  client.watched_keys.emplace(key, version);
-  client.watched_bytes += key.size() + kWatchOverheadBytes;
+Status add_watches(Client& client, TenantStore& store, Arguments keys) {
+  std::vector<std::string_view> new_keys = list_distinct_keys(keys);
+  std::erase_if(new_keys, [&](std::string_view key) { return client.watched_keys.contains(key); });
+  for (std::size_t first = 0; first < new_keys.size(); first += kBatchSize) {
+    store.report_progress();
+    std::vector<WatchUpdate> updates;
+    for (std::size_t index = first; index < std::min(first + kBatchSize, new_keys.size()); ++index)
+      updates.push_back({new_keys[index]});
+    Status status = complete_updates(store, updates, plan_registration);
+    for (const WatchUpdate& update : updates) {
+      if (!update.is_done) continue;
+      client.watched_keys.emplace(update.key, update.version);
+      client.watched_bytes += 2 * update.key.size() + kWatchOverheadBytes;
+    }
+    client.update_buffer_charge();
+    if (status && first + kBatchSize < new_keys.size() &&
+        store.get_tenant().buffer_bytes.is_exceeded())
+      status = make_share_error();
+    client.has_failed_watch |= !status;
+    RACKPOOL_TRY(status);
+  }
   return {};
 }
 
@@ -123,13 +211,15 @@ bool has_watch_changed(const Client& client, Transaction& transaction) {
 void release_watches(Client& client, TenantStore& store) {
   client.watched_bytes = 0;
   client.has_failed_watch = false;
-  for (const WatchedKeys::value_type& watch : std::exchange(client.watched_keys, {})) {
-    if (watch.second.writer != 0) continue;
+  const WatchedKeys watched_keys = std::exchange(client.watched_keys, {});
+  for (auto watch = watched_keys.begin(); watch != watched_keys.end();) {
+    std::vector<WatchUpdate> updates;
+    for (; watch != watched_keys.end() && updates.size() < kBatchSize; ++watch) {
+      if (watch->second.writer == 0) updates.push_back({watch->first, watch->second});
+    }
+    if (updates.empty()) return;
     store.report_progress();
-    Transaction transaction(store);
-    if (!transaction.run_commands(
-            [&] { unregister_watch(transaction, watch.first, watch.second); }))
-      return;
+    if (!complete_updates(store, updates, plan_release)) return;
   }
 }
 
@@ -152,7 +242,7 @@ void WatchRenewer::begin_pass(std::span<const Client* const> clients, TimePoint 
 }
 
 void WatchRenewer::renew_next_batch(TenantStore& store) {
-  const std::size_t watch_count = std::min(pending_watches_.size(), kRenewalBatchSize);
+  const std::size_t watch_count = std::min(pending_watches_.size(), kBatchSize);
   const Status status = renew_placeholders(store, std::span(pending_watches_).last(watch_count));
   pending_watches_.resize(status ? pending_watches_.size() - watch_count : 0);
   if (has_pending_watches()) return;

@@ -11,7 +11,7 @@
 namespace rackpool::gateway {
 
 // After a failure, `has_watch_changed` is true until `release_watches`.
-[[nodiscard]] Status add_watch(Client& client, TenantStore& store, std::string_view key);
+[[nodiscard]] Status add_watches(Client& client, TenantStore& store, Arguments keys);
 // Reads the watched keys in `transaction`, so that its commit is conditional on the result.
 [[nodiscard]] bool has_watch_changed(const Client& client, Transaction& transaction);
 // `store` is that of the tenant that has added the watches.

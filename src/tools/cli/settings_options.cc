@@ -73,6 +73,8 @@ Result<daemon::Settings> SettingsOptions::load_settings() const {
     const auto text = text_by_key_.find(field.key);
     if (text == text_by_key_.end()) continue;
     settings.explicit_keys.insert(field.key);
+    // A flag replaces the file's list.
+    if (auto* const list = std::get_if<std::vector<std::string>*>(&field.target)) (*list)->clear();
     if (const Status status = field.assign_text(text->second, std::filesystem::current_path());
         !status) {
       return make_error(status.error().code, concatenate(field.flag, ": ", status.error().message));
