@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "device/virtual_rack.h"
 
 namespace rackpool::device {
@@ -32,16 +34,21 @@ void run_moves(VirtualRack& rack) {
   EXPECT_EQ(rack.run_until([&] { return !rack.get_stored_map().is_redundant(); }, 4s), kNever);
 }
 
-// A write may wait only while the devices adopt a map that begins or finishes a move.
+// A write may wait only while the devices adopt a map that begins or finishes a move. That starts
+// with the first adoption, which a lost response of the store delays.
 void assert_redundant_and_available(VirtualRack& rack, Duration duration) {
   constexpr Duration kMaxAdoptionTime = 100ms;
+  const auto get_newest_adopted_map = [&] {
+    return std::ranges::max(rack.memories | std::views::transform(&VirtualMemory::map), {},
+                            &ShardMap::version);
+  };
   Duration outage_deadline{};
-  ShardMap previous_map = rack.get_stored_map();
+  std::shared_ptr<const ShardMap> previous_map = get_newest_adopted_map();
   for (Duration time{}; time < duration; time += VirtualRack::kStep) {
     rack.run_for(VirtualRack::kStep);
-    const ShardMap map = rack.get_stored_map();
-    ASSERT_TRUE(map.is_redundant()) << rack.describe_state();
-    if (!std::ranges::equal(map.chains, previous_map.chains, {}, &ReplicaChain::joiner,
+    ASSERT_TRUE(rack.get_stored_map().is_redundant()) << rack.describe_state();
+    const std::shared_ptr<const ShardMap> map = get_newest_adopted_map();
+    if (!std::ranges::equal(map->chains, previous_map->chains, {}, &ReplicaChain::joiner,
                             &ReplicaChain::joiner)) {
       outage_deadline = time + kMaxAdoptionTime;
     }
@@ -227,9 +234,10 @@ TEST_F(ControllerTest, StoreThatIsRestoredFromABackupGetsTheNewestMap) {
   const StoredValue backup = rack.store.value;
   rack.restart_device(1);
   ASSERT_NE(wait_for_redundancy(rack), kNever);
-  const std::uint64_t version = rack.get_stored_map().version;
+  const ShardMap map = rack.get_stored_map();
   rack.store.value = backup;
-  EXPECT_LE(rack.run_until([&] { return rack.get_stored_map().version == version; }), 2s);
+  EXPECT_LE(rack.run_until([&] { return rack.get_stored_map().version == map.version + 1; }), 2s);
+  EXPECT_EQ(rack.get_stored_map().chains, map.chains);
 }
 
 TEST_F(ControllerTest, MemoryOfAnEarlierPoolReplacesNoPool) {
@@ -240,7 +248,14 @@ TEST_F(ControllerTest, MemoryOfAnEarlierPoolReplacesNoPool) {
   }
   ASSERT_GT(earlier_rack.memories[0].map->version, rack.get_stored_map().version);
   const std::uint64_t pool_id = rack.get_stored_map().geometry.pool_id;
+  // Replicas that are still current are given up only by the operator.
   rack.replace_memory(0, earlier_rack.memories[0].copy_memory());
+  restart_all_devices();
+  rack.run_for(5s);
+  EXPECT_EQ(rack.store.value.bytes, "");
+  EXPECT_EQ(rack.memories[0].map, earlier_rack.memories[0].map);
+  // The machine's records reveal old memory, which leaves only its map.
+  rack.replace_memory(0, {earlier_rack.memories[0].map});
   restart_all_devices();
   ASSERT_NE(wait_for_redundancy(rack), kNever);
   EXPECT_EQ(rack.get_stored_map().geometry.pool_id, pool_id);

@@ -10,7 +10,9 @@
 #include "core/base/errors.h"
 #include "core/pool/creation/shard_plan.h"
 #include "services/device/controller.h"
+#include "services/device/lineage_check.h"
 #include "services/device/redundancy_check.h"
+#include "services/device/store_key.h"
 #include "support/manual_clock.h"
 
 namespace rackpool::device {
@@ -20,6 +22,11 @@ class VirtualStore final : public MapStore {
   Result<StoredValue> load_value(const RackView& view) override {
     if (!is_up || cut_devices.contains(view.own_device))
       return make_error(ErrorCode::unavailable, "no quorum");
+    if (shared_cluster) {
+      if (!has_store_key(view)) return make_error(ErrorCode::unavailable, "no key");
+      const std::string key = std::to_string(view.get_own_report().store_key_number);
+      value = {key, (*shared_cluster)[key]};
+    }
     return value;
   }
 
@@ -30,6 +37,7 @@ class VirtualStore final : public MapStore {
       if (key == value.key && (expected.key.empty() || expected.key == key) &&
           expected.bytes == value.bytes) {
         value.bytes = bytes;
+        if (shared_cluster) (*shared_cluster)[key] = bytes;
       }
     };
     if (holds_changes || (loses_responses && random() % 3 == 0)) {
@@ -44,6 +52,8 @@ class VirtualStore final : public MapStore {
   void replace_with_empty_store() { value = {value.key + "+", ""}; }
 
   StoredValue value{"key", ""};
+  // An operator's etcd, which other racks may use too. `value` is then that of the last call.
+  std::shared_ptr<std::map<std::string, std::string>> shared_cluster;
   bool is_up = true;
   std::set<DeviceId> cut_devices;
   // A third of the changes then fail, and take effect at some later time.
@@ -81,23 +91,27 @@ class VirtualProcess final : public ReplicaHost {
         controller(store, *this, clock, std::to_string(to_integer(device))),
         device_(device),
         device_count_(device_count),
-        memory_(memory) {
+        memory_(memory),
+        map_(memory.map),
+        saved_version_(map_ ? map_->version : 0) {
     for (const auto& [id, replica] : memory.replicas) saved_ids_.insert(id);
   }
 
-  [[nodiscard]] std::shared_ptr<const ShardMap> get_map() const override { return memory_.map; }
+  [[nodiscard]] std::shared_ptr<const ShardMap> get_map() const override { return map_; }
   [[nodiscard]] const ShardMap* get_adopted_map() const {
-    return has_adopted_map_ ? memory_.map.get() : nullptr;
+    return has_adopted_map_ ? map_.get() : nullptr;
   }
 
   void adopt_map(const ShardMap& map) override {
-    if (memory_.map && memory_.map->geometry.pool_id != map.geometry.pool_id) {
-      running.clear();
-      saved_ids_.clear();
-    } else if (memory_.map && map.version < memory_.map->version) {
-      return;
-    }
-    memory_.map = std::make_shared<const ShardMap>(map);
+    if (!may_succeed(map, make_report())) return;
+    if (map_ && map_->geometry.pool_id != map.geometry.pool_id) running.clear();
+    // As ShardHost::may_be_named.
+    std::erase_if(saved_ids_, [&](ReplicaId id) {
+      return !map_ || map_->geometry.pool_id != map.geometry.pool_id ||
+             (map.version != saved_version_ &&
+              !map.get_chain(memory_.replicas.at(id).shard).is_complete_member(id));
+    });
+    memory_.map = map_ = std::make_shared<const ShardMap>(map);
     has_adopted_map_ = true;
     for (auto entry = running.begin(); entry != running.end();) {
       ReplicaReport& replica = entry->second;
@@ -109,10 +123,9 @@ class VirtualProcess final : public ReplicaHost {
     }
   }
 
-  void adopt_peer_map(const ShardMap& map) override {
-    if (!has_adopted_map_ || (memory_.map->geometry.pool_id == map.geometry.pool_id &&
-                              memory_.map->version < map.version))
-      adopt_map(map);
+  void forget_map() override {
+    map_.reset();
+    has_adopted_map_ = false;
   }
 
   Result<ShardMap> create_map() override {
@@ -122,8 +135,7 @@ class VirtualProcess final : public ReplicaHost {
   Result<ReplicaId> add_replica(const ReplicaPlan& plan) override {
     if (!has_space && plan.role != ReplicaPlan::Role::restored_head)
       return make_error(ErrorCode::full, "no memory");
-    static std::uint64_t replica_count = 0;
-    const ReplicaId id{++replica_count};
+    const ReplicaId id{create_id()};
     memory_.replicas[id] = {plan.shard, plan.role == ReplicaPlan::Role::restored_head
                                             ? memory_.replicas.at(plan.previous).write_count
                                             : std::make_shared<std::uint64_t>()};
@@ -136,13 +148,12 @@ class VirtualProcess final : public ReplicaHost {
   }
 
   [[nodiscard]] DeviceReport make_report() const {
-    DeviceReport report{.device = device_};
+    DeviceReport report{
+        .device = device_, .process_id = process_id_, .store_key_number = store_key_number};
     detector.add_to_report(report);
     controller.add_to_report(report);
-    if (!memory_.map) return report;
-    report.pool_id = memory_.map->geometry.pool_id;
-    report.map_version = memory_.map->version;
-    report.device_states = memory_.map->list_device_states();
+    if (!map_) return report;
+    report.set_map(*map_);
     report.has_adopted_map = has_adopted_map_;
     for (const auto& [shard, replica] : running) report.replicas.push_back(replica);
     for (const ReplicaId id : saved_ids_) {
@@ -156,13 +167,22 @@ class VirtualProcess final : public ReplicaHost {
   FailureDetector detector;
   Controller controller;
   std::map<ShardId, ReplicaReport> running;
+  std::uint64_t store_key_number = 0;
   bool has_space = true;
   bool is_paused = false;
 
  private:
+  static std::uint64_t create_id() {
+    static std::uint64_t id_count = 0;
+    return ++id_count;
+  }
+
+  const std::uint64_t process_id_ = create_id();
   DeviceId device_;
   std::uint32_t device_count_;
   VirtualMemory& memory_;
+  std::shared_ptr<const ShardMap> map_;
+  std::uint64_t saved_version_;
   bool has_adopted_map_ = false;
   std::set<ReplicaId> saved_ids_;
 };
@@ -203,6 +223,23 @@ class VirtualRack {
   void replace_memory(std::uint32_t id, VirtualMemory memory = {}) {
     kill_device(id);
     memories[id] = std::move(memory);
+  }
+  // Starts an empty second process with the id of a device. It reaches all other devices.
+  void start_duplicate(std::uint32_t id) {
+    duplicate_id_ = id;
+    duplicate = std::make_unique<VirtualProcess>(DeviceId{id}, processes.size(),
+                                                 duplicate_memory_ = {}, store, clock);
+  }
+  // Returns a rack in which only the devices `ids` have memory, which is a copy of theirs.
+  [[nodiscard]] std::unique_ptr<VirtualRack> fork_rack(const std::set<std::uint32_t>& ids) const {
+    auto fork = std::make_unique<VirtualRack>(processes.size());
+    fork->store.shared_cluster = store.shared_cluster;
+    fork->acknowledged_counts_ = acknowledged_counts_;
+    for (const std::uint32_t id : ids) {
+      fork->replace_memory(id, memories[id].copy_memory());
+      fork->restart_device(id);
+    }
+    return fork;
   }
   void cut_device(std::uint32_t id) {
     for (std::uint32_t peer = 0; peer < processes.size(); ++peer) cut_links.emplace(id, peer);
@@ -270,6 +307,9 @@ class VirtualRack {
   VirtualStore store;
   std::deque<VirtualMemory> memories;
   std::vector<std::unique_ptr<VirtualProcess>> processes;
+  std::unique_ptr<VirtualProcess> duplicate;
+  // They reach `duplicate` at the address of its device.
+  std::set<std::uint32_t> duplicate_observers;
   // Either order cuts the link, because a heartbeat needs both directions.
   std::set<std::pair<std::uint32_t, std::uint32_t>> cut_links;
   // No node reaches them.
@@ -291,11 +331,30 @@ class VirtualRack {
   }
 
   void exchange_heartbeat(VirtualProcess& process, const VirtualProcess& peer, bool is_drained) {
-    process.detector.record_response(process.detector.begin_heartbeat(), peer.make_report());
+    if (!process.detector.record_response(process.detector.begin_heartbeat(), peer.make_report(),
+                                          process.make_report()))
+      return;
     if (const ShardMap* const map = peer.get_adopted_map();
         map != nullptr && !is_drained &&
         map->device_count > to_integer(process.make_report().device))
       process.controller.handle_peer_map(*map);
+  }
+
+  void run_controller(std::uint32_t id, VirtualProcess& process) {
+    process.detector.count_elapsed_time(get_node_traffic(id));
+    const RackView view = process.detector.get_view(process.make_report());
+    for (std::uint32_t peer = 0; peer < view.get_device_count(); ++peer) {
+      if (peer == id || (step_count_ + id + peer) % 2 != 0) continue;
+      const bool is_drained = view.is_drained(DeviceId{peer});
+      if (duplicate && peer == duplicate_id_ && duplicate_observers.contains(id)) {
+        exchange_heartbeat(process, *duplicate, is_drained);
+      } else if (&process == duplicate.get() ? is_running(peer) : are_connected(id, peer)) {
+        exchange_heartbeat(process, *processes[peer], is_drained);
+      }
+    }
+    if (store.shared_cluster) process.store_key_number = select_store_key_number(view);
+    while (process.controller.run_step(process.detector.get_view(process.make_report()))) {
+    }
   }
 
   // Any head that serves its term may acknowledge a write, even if the store has a later term.
@@ -341,17 +400,11 @@ class VirtualRack {
     std::vector<std::uint32_t> order(processes.size());
     std::iota(order.begin(), order.end(), 0);
     std::ranges::shuffle(order, random);
+    if (duplicate) run_controller(duplicate_id_, *duplicate);
     for (const std::uint32_t id : order) {
       if (!is_running(id)) continue;
       VirtualProcess& process = *processes[id];
-      process.detector.count_elapsed_time(get_node_traffic(id));
-      const RackView view = process.detector.get_view(process.make_report());
-      for (std::uint32_t peer = 0; peer < view.get_device_count(); ++peer) {
-        if (peer != id && (step_count_ + id + peer) % 2 == 0 && are_connected(id, peer))
-          exchange_heartbeat(process, *processes[peer], view.is_drained(DeviceId{peer}));
-      }
-      while (process.controller.run_step(process.detector.get_view(process.make_report()))) {
-      }
+      run_controller(id, process);
       const ShardMap* const map = process.get_adopted_map();
       for (std::uint32_t shard = 0; map != nullptr && shard < map->get_shard_count(); ++shard) {
         shard_count = map->get_shard_count();
@@ -365,6 +418,8 @@ class VirtualRack {
   }
 
   std::map<std::pair<std::uint64_t, ShardId>, std::uint64_t> acknowledged_counts_;
+  std::uint32_t duplicate_id_ = 0;
+  VirtualMemory duplicate_memory_;
   std::uint64_t step_count_ = 0;
   bool is_available_ = false;
 };

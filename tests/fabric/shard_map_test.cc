@@ -90,6 +90,40 @@ TEST(ShardMap, ALossIsFinal) {
             "the pool has lost every copy of shard 1 (device 0), and so is read-only");
 }
 
+TEST(ShardMap, BranchDescendsOnlyFromTheMapsBeforeIt) {
+  ShardMap map = create_test_map();
+  const MapPosition common_position = map.get_position();
+  ShardMap fork = map;
+  fork.begin_branch(fork, 1);
+  fork.version += 10;
+  ++map.version;
+  EXPECT_TRUE(fork.get_position().descends_from(common_position));
+  EXPECT_FALSE(common_position.descends_from(fork.get_position()));
+  EXPECT_FALSE(fork.get_position().descends_from(map.get_position()));
+  EXPECT_FALSE(map.get_position().descends_from(fork.get_position()));
+  const MapPosition first_fork_position = fork.get_position();
+  for (std::uint64_t id = 2; id <= kMaxBranchCount; ++id) fork.begin_branch(fork, id);
+  EXPECT_EQ(fork.lineage.branches.size(), kMaxBranchCount);
+  EXPECT_TRUE(fork.get_position().descends_from(first_fork_position));
+}
+
+TEST(ShardMap, LineageIsEncodedOnlyForDevicesAndHasAChecksum) {
+  ShardMap previous = create_test_map();
+  EXPECT_EQ(previous.encode_with_lineage(), previous.encode());
+  ASSERT_TRUE(previous.place_head(kShard, kFirst));
+  ShardMap map = create_test_map();
+  map.begin_branch(previous, 1);
+  EXPECT_EQ(map.list_lost_replicas(), std::vector{kFirst.replica});
+  EXPECT_EQ(ShardMap::decode(map.encode()).value().lineage, Lineage{});
+  std::vector<std::byte> bytes = map.encode_with_lineage();
+  EXPECT_EQ(ShardMap::decode(bytes).value().lineage, map.lineage);
+  for (std::byte& byte : bytes) {
+    byte ^= std::byte{1};
+    EXPECT_FALSE(ShardMap::decode(bytes));
+    byte ^= std::byte{1};
+  }
+}
+
 TEST(ShardMap, DecodingRefusesEveryDamagedByteAndTruncation) {
   ShardMap map = create_test_map();
   ASSERT_TRUE(map.place_head(kShard, kFirst));

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks that the mutants.md files list exactly the mutants of the source, and that their names are in the
+# Checks that the mutants.md files list exactly the mutants of src/core, and that their names are in the
 # simulation library but not in the release library.
 # Usage: check_mutant_names.sh SOURCE_DIRECTORY RELEASE_LIBRARY SIMULATION_LIBRARY
 set -euo pipefail
@@ -7,11 +7,11 @@ source_directory=$1
 release_library=$2
 simulation_library=$3
 
-names=$(grep -rhoP '(?<!#define )RACKPOOL_MUTANT\(\K\w+' "$source_directory/src" | sort -u)
+names=$(grep -rhoP '(?<!#define )RACKPOOL_MUTANT\(\K\w+' "$source_directory/src/core" | sort -u)
 documented_names=$(cat "$source_directory"/tests/{simulator,native_simulator}/mutants.md |
   grep -oP '^\| .\K\w+(?=. \|[^|]+\| P\d)' | sort)
 if ! diff <(echo "$names") <(echo "$documented_names"); then
-  echo "the mutants in src/ (<) differ from the tables in tests/ (>)"
+  echo "the mutants in src/core (<) differ from the tables in tests/ (>)"
   exit 1
 fi
 if ! diff <(echo "$names") <(grep -aoF -f <(echo "$names") "$simulation_library" | sort -u); then

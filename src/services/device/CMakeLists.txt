@@ -5,14 +5,15 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(device_curl REQUIRED IMPORTED_TARGET GLOBAL libcurl)
 
-add_library(rackpool_device_status STATIC device_changes.cc device_report.cc device_status.cc
-                                          device_snapshot.cc replica_header.cc
-                                          etcd_program.cc failure_detector.cc move_planner.cc
-                                          redundancy_check.cc replica_files.cc)
+add_library(rackpool_device_status STATIC device_changes.cc device_report.cc device_snapshot.cc
+                                          device_status.cc etcd_program.cc failure_detector.cc
+                                          lineage_check.cc map_file.cc move_planner.cc
+                                          redundancy_check.cc replica_files.cc replica_header.cc
+                                          saved_map.cc)
 target_link_libraries(rackpool_device_status PUBLIC rackpool_support nlohmann_json::nlohmann_json
                       PRIVATE OpenSSL::SSL)
 
 add_library(rackpool_device STATIC controller.cc etcd_client.cc etcd_map_store.cc etcd_supervisor.cc
-                                   map_file.cc map_planner.cc reset_counter.cc shard_host.cc)
+                                   map_planner.cc reset_counter.cc shard_host.cc store_key.cc)
 target_link_libraries(rackpool_device PUBLIC rackpool_device_status spdlog::spdlog
                       PRIVATE rackpool_registry_names PkgConfig::device_curl)

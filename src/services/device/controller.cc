@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "core/base/hash.h"
+#include "core/base/runtime.h"
+#include "services/device/lineage_check.h"
 
 namespace rackpool::device {
 namespace {
@@ -12,32 +14,26 @@ namespace {
 constexpr Duration kAllocationRetryDelay = std::chrono::seconds(5);
 
 std::string encode_map(const ShardMap& map) {
-  const std::vector<std::byte> bytes = map.encode();
+  const std::vector<std::byte> bytes = map.encode_with_lineage();
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
-bool knows_newer_map(const RackView& view, const ShardMap& map) {
+template <typename Predicate>
+bool has_report(const RackView& view, Predicate predicate) {
   return std::ranges::any_of(view.reports, [&](const std::optional<DeviceReport>& report) {
-    return report && report->pool_id == map.geometry.pool_id && report->map_version > map.version;
+    return report && std::invoke(predicate, *report);
   });
 }
 
+// Whether `map` may succeed the map of every device.
+bool is_newest_map(const RackView& view, const ShardMap& map) {
+  return !has_report(view, [&](const DeviceReport& report) { return !may_succeed(map, report); });
+}
+
 bool is_current(const RackView& view, const ShardMap* map, const ShardMap& stored_map) {
-  if (stored_map.device_count <= to_integer(view.own_device) || knows_newer_map(view, stored_map))
-    return false;
-  // An operator's etcd may have the map of an earlier rack. A peer supplies that of a grown pool.
-  if (map == nullptr) return stored_map.device_count == view.get_device_count();
-  if (map->geometry.pool_id == stored_map.geometry.pool_id)
-    return stored_map.version > map->version || stored_map.encode() == map->encode();
-  // Only a pool without any memory is replaced, unless that memory is of an earlier pool than the
-  // one that other devices serve.
-  const DeviceReport& own_report = view.get_own_report();
-  if (own_report.replicas.empty() && own_report.saved_replicas.empty()) return true;
-  return !own_report.has_adopted_map &&
-         std::ranges::any_of(view.reports, [&](const std::optional<DeviceReport>& report) {
-           return report && report->has_adopted_map &&
-                  report->pool_id == stored_map.geometry.pool_id;
-         });
+  return to_integer(view.own_device) < stored_map.device_count && is_newest_map(view, stored_map) &&
+         (map == nullptr || stored_map.version > map->version ||
+          stored_map.encode() == map->encode());
 }
 
 bool is_named(const ShardMap& map, ShardId shard, ReplicaId replica) {
@@ -62,7 +58,7 @@ void Controller::add_to_report(DeviceReport& report) const {
 
 void Controller::handle_peer_map(const ShardMap& map) {
   const std::lock_guard lock(peer_map_mutex_);
-  if (accepts_peer_maps_) host_.adopt_peer_map(map);
+  if (accepts_peer_maps_) host_.adopt_map(map);
 }
 
 void Controller::handle_request(const ControlRequest& request) {
@@ -120,7 +116,7 @@ ShardMap Controller::plan_map(const RackView& view, const ShardMap& map) {
   if (!lacks_tail) degradation_time_.reset();
   if (lacks_tail && !degradation_time_) degradation_time_ = clock_.get_time();
 
-  if (knows_newer_map(view, map)) return map;
+  if (!view.is_identity_confirmed() || !is_newest_map(view, map)) return map;
   if (ShardMap next = plan_device_change(view.own_device, map); next.version != map.version)
     return next;
   // A drained device is never live, so it does not reach the call below.
@@ -149,13 +145,19 @@ ShardMap Controller::plan_map(const RackView& view, const ShardMap& map) {
       pending.base_version = map.version;
     }
   }
-  if (std::ranges::all_of(map.chains, &ReplicaChain::is_lost)) {
-    if (Result<ShardMap> new_map = host_.create_map()) {
-      new_map->version = map.version + 1;
-      return std::move(*new_map);
-    }
-  }
+  if (std::ranges::all_of(map.chains, &ReplicaChain::is_lost))
+    return create_pool(&map).value_or(next);
   return next;
+}
+
+std::optional<ShardMap> Controller::create_pool(const ShardMap* previous) {
+  Result<ShardMap> map = host_.create_map();
+  if (!map) {
+    spdlog::error("cannot create the pool: {}", map.error().message);
+    return std::nullopt;
+  }
+  if (previous != nullptr) map->begin_branch(*previous, get_system_runtime().get_random());
+  return std::move(*map);
 }
 
 bool Controller::handle_result(const RackView& view, const ShardMap* map,
@@ -163,12 +165,12 @@ bool Controller::handle_result(const RackView& view, const ShardMap* map,
   outdated_value_.reset();
   if (!result) {
     store_digest_.store(0);
-    if (!std::exchange(has_logged_store_error_, true))
+    if (std::exchange(store_error_code_, result.error().code) != result.error().code)
       spdlog::warn("cannot reach the shard map's store: {}", result.error().message);
     next_poll_time_ = {};
     return false;
   }
-  if (std::exchange(has_logged_store_error_, false)) spdlog::info("reached the shard map's store");
+  if (std::exchange(store_error_code_, std::nullopt)) spdlog::info("reached the shard map's store");
   const Result<ShardMap> stored_map = ShardMap::decode(to_bytes(result->bytes));
   bool is_new = false;
   const bool is_store_current = stored_map && is_current(view, map, *stored_map);
@@ -192,21 +194,35 @@ bool Controller::handle_result(const RackView& view, const ShardMap* map,
 
 std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
   if (!view.has_all_reports() || view.is_drained(view.own_device) ||
-      !std::ranges::all_of(view.reports, [&](const std::optional<DeviceReport>& report) {
-        return !report || report->store_digest == store_digest_.load();
-      })) {
+      !view.is_identity_confirmed() ||
+      has_report(view,
+                 [&](const DeviceReport& report) {
+                   return report.store_digest != store_digest_.load() ||
+                          view.is_identity_disputed(report.device);
+                 }) ||
+      select_newest_map(view) != view.own_device) {
     return std::nullopt;
   }
-  const std::optional<DeviceId> device = select_newest_map(view);
-  if (device.value_or(view.find_first_device()) != view.own_device) return std::nullopt;
-  if (device) return *host_.get_map();
-  Result<ShardMap> map = host_.create_map();
-  if (map) return std::move(*map);
-  spdlog::error("cannot create the pool: {}", map.error().message);
-  return std::nullopt;
+  const std::shared_ptr<const ShardMap> map = host_.get_map();
+  // After a power failure of all devices, only the maps on their disks are left.
+  if (!map || !has_report(view, [](const DeviceReport& report) {
+        return report.has_adopted_map || report.has_replicas();
+      })) {
+    return create_pool(map.get());
+  }
+  ShardMap seed_map = *map;
+  // Release 0.3.0 cannot decode a map with a branch.
+  if (!has_report(view, &DeviceReport::is_from_previous_release) &&
+      !RACKPOOL_MUTANT(seed_without_branch))
+    seed_map.begin_branch(*map, get_system_runtime().get_random());
+  return seed_map;
 }
 
 bool Controller::run_step(const RackView& whole_view) {
+  if (should_forget_map(whole_view)) {
+    host_.forget_map();
+    return false;
+  }
   const RackView view = whole_view.omit_drained_peers();
   const std::shared_ptr<const ShardMap> map = host_.get_map();
   const DeviceReport& report = view.get_own_report();

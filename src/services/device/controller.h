@@ -10,6 +10,9 @@
 //    exempt, so no peer adopts its map.
 // 4. A proposal is announced in the device's report before its view is taken. It stays announced
 //    until the version has changed, so a device cancels one by storing the same chains again.
+// 5. A device adopts only a descendant of its map, which calls none of its replicas lost. Each
+//    seeding begins a branch of the lineage. See lineage_check.h.
+// 6. A process writes to the store only while its identity is confirmed. See RackView.
 #pragma once
 
 #include <atomic>
@@ -46,11 +49,12 @@ class ReplicaHost {
 
   // The adopted map, or else the one that an earlier process saved, or else null.
   [[nodiscard]] virtual std::shared_ptr<const ShardMap> get_map() const = 0;
-  // Ignores a map of the adopted pool that is not newer. A map of another pool discards all
+  // Ignores a map that may not succeed the current one. A map of another pool discards all
   // replicas.
   virtual void adopt_map(const ShardMap& map) = 0;
-  // The same, but it ignores a map of another pool than the adopted one.
-  virtual void adopt_peer_map(const ShardMap& map) = 0;
+  // Continues without a map, unless the device has a replica. The saved map stays until the next
+  // adoption.
+  virtual void forget_map() = 0;
   // Returns the first map of a new pool.
   [[nodiscard]] virtual Result<ShardMap> create_map() = 0;
   // The replica stays until `remove_replica`, or until a map has named it and a later one does not.
@@ -93,6 +97,9 @@ class Controller {
   void update_pending_replicas(const ShardMap& map, const std::vector<ReplicaPlan>& plans);
   // `map` is the host's from before the call to the store. Returns whether it adopted a new one.
   bool handle_result(const RackView& view, const ShardMap* map, const Result<StoredValue>& result);
+  // Returns the first map of an empty pool, which continues the lineage of `previous` if that is
+  // not null.
+  [[nodiscard]] std::optional<ShardMap> create_pool(const ShardMap* previous);
   // Returns the map that this device must write to an outdated store, if any.
   [[nodiscard]] std::optional<ShardMap> find_seed_map(const RackView& view);
 
@@ -112,7 +119,8 @@ class Controller {
   TimePoint next_poll_time_;
   // The store's value while that is outdated.
   std::optional<StoredValue> outdated_value_;
-  bool has_logged_store_error_ = false;
+  // Of the last call to the store.
+  std::optional<ErrorCode> store_error_code_;
   std::mutex peer_map_mutex_;
   // Guarded by `peer_map_mutex_`.
   bool accepts_peer_maps_ = true;

@@ -41,6 +41,8 @@ struct DeviceReport {
   bool has_adopted_map = false;
   // Those of that map, by device id.
   std::vector<DeviceState> device_states;
+  Lineage lineage;
+  std::vector<ReplicaId> lost_replicas;
   // Both lists are read after `map_version`. So if that map names a replica on this device that
   // `replicas` lacks, then either the replica has ended for good, or a later map exists.
   std::vector<ReplicaReport> replicas;
@@ -56,6 +58,9 @@ struct DeviceReport {
   // The number of the latest heartbeat request, and of the latest that each device has answered.
   std::uint64_t heartbeat_count = 0;
   std::vector<std::uint64_t> answered_heartbeats;
+  // The `process_id` in the latest response from each device's address, or 0. It is empty in a
+  // report of release 0.3.0.
+  std::vector<std::uint64_t> peer_process_ids;
   // The sum of NodeTraffic::poll_count.
   std::uint64_t poll_count = 0;
   // For how many periods in a row nodes have polled other devices, but sent nothing to this one.
@@ -68,6 +73,8 @@ struct DeviceReport {
 
   // Of the key and value that the last call to etcd returned, or 0 if it failed.
   std::uint64_t store_digest = 0;
+  // Selects the key in an operator's etcd. See store_key.h.
+  std::uint64_t store_key_number = 0;
   EtcdGeneration generation;
   bool has_etcd_member = false;
   // Whether that member has answered its last linearizable read, and so has caught up.
@@ -75,8 +82,25 @@ struct DeviceReport {
   // The devices of all voters, as that member listed them after its last successful read.
   std::set<std::uint32_t> etcd_voter_ids;
 
+  // Sets the fields that describe `map`, except for `has_adopted_map`.
+  void set_map(const ShardMap& map);
+  [[nodiscard]] bool has_map() const { return pool_id != 0; }
+  [[nodiscard]] MapPosition get_map_position() const { return {pool_id, map_version, lineage}; }
+  // Running or saved.
+  [[nodiscard]] bool has_replicas() const { return !replicas.empty() || !saved_replicas.empty(); }
+  [[nodiscard]] bool is_from_previous_release() const { return peer_process_ids.empty(); }
+  // Whether the process of `report` is the last one that has answered this device at its address.
+  // Release 0.3.0 accepts any process.
+  [[nodiscard]] bool names_process(const DeviceReport& report) const;
   [[nodiscard]] const ReplicaReport* find_replica(ReplicaId replica) const;
   [[nodiscard]] const ReplicaReport* find_saved_replica(ReplicaId replica) const;
+};
+
+// A device with a map names itself in its heartbeats, so that an empty device finds the pool.
+struct HeartbeatSender {
+  DeviceId device{};
+  std::uint64_t address_digest = 0;
+  std::string address;
 };
 
 // With the next free id, it adds a device.
@@ -92,11 +116,15 @@ struct ControlRequest {
   std::uint64_t map_version = 0;
   // The device proposes it for exactly that map. Only a later map shows whether it took effect.
   std::optional<DeviceChange> change;
+  std::optional<HeartbeatSender> sender;
 };
 
 struct ControlResponse {
   DeviceReport report;
+  // It is the map that `report` describes.
   std::optional<ShardMap> map;
+  // Those that the device knows, by device id. They are sent only to a requester without a map.
+  std::vector<std::string> addresses;
 };
 
 [[nodiscard]] std::vector<std::byte> encode_request(const ControlRequest& request);

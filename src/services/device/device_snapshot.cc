@@ -9,6 +9,7 @@
 #include "core/fabric/pool_file/generation_record.h"
 #include "services/device/replica_files.h"
 #include "services/device/replica_header.h"
+#include "services/device/saved_map.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 
@@ -18,15 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kSnapshotIdName = "snapshot-id";
-
-// Returns nullopt if `directory` has no map, or a damaged one.
-Result<std::optional<ShardMap>> read_map(const fs::path& directory) {
-  const Result<std::string> text = daemon::read_file(directory / kMapName);
-  if (has_error(text, ErrorCode::not_found)) return std::nullopt;
-  RACKPOOL_TRY(text);
-  Result<ShardMap> map = ShardMap::decode(to_bytes(*text));
-  return map ? std::optional(std::move(*map)) : std::nullopt;
-}
 
 Result<uid_t> read_directory_user(const fs::path& directory) {
   const FileDescriptor file(::open(directory.c_str(), O_PATH | O_CLOEXEC));
@@ -114,6 +106,12 @@ Status write_owned_file(const fs::path& path, Bytes bytes, uid_t user_id) {
   return file.commit(Durability::power_loss);
 }
 
+Status write_owned_map(const fs::path& directory, const ShardMap& map, uid_t user_id) {
+  return write_map(directory, map, [&](const fs::path& path, Bytes bytes) {
+    return write_owned_file(path, bytes, user_id);
+  });
+}
+
 // `check_source` precedes the map.
 Status write_snapshot(const std::vector<OpenReplica>& replicas, const ShardMap& map,
                       const fs::path& directory, uid_t user_id,
@@ -123,7 +121,7 @@ Status write_snapshot(const std::vector<OpenReplica>& replicas, const ShardMap& 
     const std::string id = std::to_string(get_system_runtime().get_random());
     RACKPOOL_TRY(write_owned_file(directory / kSnapshotIdName, to_bytes(id), user_id));
     RACKPOOL_TRY(check_source());
-    return write_owned_file(directory / kMapName, map.encode(), user_id);
+    return write_owned_map(directory, map, user_id);
   };
   const Status status = write_files();
   if (status) return sync_file(directory.parent_path());
@@ -178,7 +176,7 @@ Status consume_snapshot(const fs::path& memory_directory, const fs::path& snapsh
   RACKPOOL_ASSIGN(memory_map, read_map(memory_directory));
   if (!memory_map) {
     RACKPOOL_TRY(copy_replicas(replicas, memory_directory, ::geteuid()));
-    RACKPOOL_TRY(write_owned_file(memory_directory / kMapName, map->encode(), ::geteuid()));
+    RACKPOOL_TRY(write_owned_map(memory_directory, *map, ::geteuid()));
   }
   if (snapshot_id) {
     for (const OpenReplica& replica : replicas) {

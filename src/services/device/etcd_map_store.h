@@ -11,7 +11,7 @@ struct EtcdMapStoreOptions {
   // Of the operator's cluster. If it is empty, the devices at `addresses` run private members.
   std::vector<std::string> endpoints;
   std::vector<DeviceAddress> addresses;
-  // Distinguishes the racks that share the operator's cluster.
+  // Names the key in the operator's cluster while the report's `store_key_number` is 0.
   std::uint64_t rack_digest = 0;
 };
 
@@ -33,7 +33,7 @@ class EtcdMapStore final : public MapStore {
 
  private:
   // Selects the client's endpoints, and returns the key.
-  [[nodiscard]] std::string prepare_call(const RackView& view);
+  [[nodiscard]] Result<std::string> prepare_call(const RackView& view);
 
   EtcdMapStoreOptions options_;
   EtcdClient client_;

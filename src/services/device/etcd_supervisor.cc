@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "core/base/errors.h"
+#include "services/device/store_key.h"
 
 namespace rackpool::device {
 namespace {
@@ -222,9 +223,7 @@ void EtcdSupervisor::declare_generation_if_needed(const RackView& view) {
     return;
   }
   ++declaration_count_;
-  // The low half distinguishes the generations of two processes of device 0.
-  EtcdGeneration generation{((generation_.number >> 32) + 1) << 32 |
-                            get_system_runtime().get_random() >> 32};
+  EtcdGeneration generation{create_store_number(view)};
   for (std::uint32_t id = 0, count = 0; id < view.get_device_count() && count < kEtcdMemberCount;
        ++id) {
     const bool is_founder = !view.is_drained(DeviceId{id});
@@ -381,12 +380,17 @@ void EtcdSupervisor::run_step(const RackView& view, std::vector<DeviceAddress> a
     next_join_time_ = clock_.get_time() + kJoinInterval;
   }
   for (const std::optional<DeviceReport>& report : view.reports) {
+    // A drained device may have been erased, and have founded the cluster of another pool.
     if (report && report->generation.number > generation_.number &&
+        !view.is_drained(report->device) &&
         report->generation.founder_ids.size() <= options_.addresses.size()) {
       return adopt_generation(view, report->generation);
     }
   }
-  if (view.own_device == view.find_first_device()) declare_generation_if_needed(view);
+  const bool is_identity_confirmed = view.omit_drained_peers().is_identity_confirmed();
+  if (!is_identity_confirmed) progress_time_ = clock_.get_time();
+  if (is_identity_confirmed && view.own_device == view.find_first_device())
+    declare_generation_if_needed(view);
   const bool has_peer_listed_other_voters =
       count_reports(view, [&](const DeviceReport& report) {
         return report.is_etcd_member_current && report.etcd_voter_ids != voter_ids_;
@@ -394,8 +398,9 @@ void EtcdSupervisor::run_step(const RackView& view, std::vector<DeviceAddress> a
   if (member_ && (has_peer_listed_other_voters || clock_.get_time() >= next_check_time_))
     check_member(view);
   // Two running members are a quorum, and tell a cut device from a silent one.
-  if (member_ || !view.get_own_report().has_adopted_map || view.is_drained(view.own_device) ||
-      view.get_own_report().store_digest == 0 || clock_.get_time() < next_join_time_ ||
+  if (member_ || !is_identity_confirmed || !view.get_own_report().has_adopted_map ||
+      view.is_drained(view.own_device) || view.get_own_report().store_digest == 0 ||
+      clock_.get_time() < next_join_time_ ||
       count_reports(view, &DeviceReport::has_etcd_member) < 2) {
     return;
   }

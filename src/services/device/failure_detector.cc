@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "core/base/errors.h"
+#include "services/device/lineage_check.h"
+
 namespace rackpool::device {
 namespace {
 
@@ -13,6 +16,20 @@ bool reports_silence(const RackView& view, std::size_t observer, std::size_t dev
                      Duration timeout) {
   const std::optional<DeviceReport>& report = view.reports[observer];
   return report && std::chrono::milliseconds(report->silence_ms.at(device)) >= timeout;
+}
+
+bool reaches_other_process(const DeviceReport& observer, const DeviceReport& report) {
+  const std::size_t device = to_integer(report.device);
+  return observer.device != report.device && !observer.names_process(report) &&
+         observer.peer_process_ids[device] != 0 &&
+         std::chrono::milliseconds(observer.silence_ms.at(device)) < kFailureTimeout;
+}
+
+std::size_t count_confirming_peers(const RackView& view) {
+  return std::ranges::count_if(view.reports, [&](const std::optional<DeviceReport>& report) {
+    return report && report->device != view.own_device &&
+           report->names_process(view.get_own_report());
+  });
 }
 
 bool is_silent_towards_all(const RackView& view, std::size_t device) {
@@ -88,6 +105,24 @@ bool RackView::has_all_reports() const {
   return true;
 }
 
+bool RackView::is_identity_confirmed() const {
+  const std::size_t peer_count = count_confirming_peers(*this);
+  const std::size_t report_count =
+      std::ranges::count(reports, true, &std::optional<DeviceReport>::has_value);
+  return (peer_count != 0 && 2 * (peer_count + 1) > report_count) ||
+         RACKPOOL_MUTANT(act_without_confirmed_identity);
+}
+
+bool RackView::is_duplicate() const {
+  return duplicate_observers.size() > count_confirming_peers(*this) && !is_identity_confirmed();
+}
+
+bool RackView::is_identity_disputed(DeviceId device) const {
+  return std::ranges::any_of(reports, [&](const std::optional<DeviceReport>& observer) {
+    return observer && reaches_other_process(*observer, get_checked(get_report(device)));
+  });
+}
+
 std::optional<std::vector<bool>> select_live_devices(const RackView& view, const ShardMap& map) {
   std::vector<bool> is_live(view.reports.size());
   for (std::size_t device = 0; device < is_live.size(); ++device) {
@@ -118,7 +153,11 @@ void FailureDetector::count_elapsed_time(const shard::NodeTraffic& traffic) {
   const TimePoint now = clock_.get_time();
   const Duration step = std::min<Duration>(now - last_count_time_, kHeartbeatInterval * 3 / 2);
   last_count_time_ = now;
-  for (Peer& peer : peers_) peer.silence = std::min(peer.silence + step, kMaxSilence);
+  for (Peer& peer : peers_) {
+    peer.silence = std::min(peer.silence + step, kMaxSilence);
+    peer.conflict_age += step;
+    if (peer.conflict_age >= kFailureTimeout) peer.conflicting_report.reset();
+  }
   peers_[to_integer(own_device_)].silence = {};
   poll_count_ += traffic.poll_count;
   if (traffic.has_request) isolation_ = {};
@@ -143,13 +182,39 @@ std::uint64_t FailureDetector::begin_heartbeat() {
   return ++heartbeat_count_;
 }
 
-void FailureDetector::record_response(std::uint64_t heartbeat_number, DeviceReport report) {
+// A device without an adopted map can be compatible with both sides of a fork. It follows the side
+// that has adopted a map, or else the first one that responds.
+Status FailureDetector::check_report(const DeviceReport& report,
+                                     const DeviceReport& own_report) const {
+  RACKPOOL_TRY(check_compatible(own_report, report));
+  for (const Peer& peer : peers_) {
+    if (!own_report.has_adopted_map && peer.report && peer.silence < kFailureTimeout &&
+        peer.report->device != report.device &&
+        (peer.report->has_adopted_map || !report.has_adopted_map)) {
+      RACKPOOL_TRY(check_compatible(*peer.report, report));
+    }
+  }
+  return {};
+}
+
+Status FailureDetector::record_response(std::uint64_t heartbeat_number, DeviceReport report,
+                                        const DeviceReport& own_report) {
   const std::lock_guard lock(mutex_);
   Peer& peer = peers_.at(to_integer(report.device));
+  if (Status status = check_report(report, own_report); !status) {
+    peer.conflicting_report = std::move(report);
+    peer.conflict_age = {};
+    return status;
+  }
   known_device_count_ = std::max(known_device_count_, report.device_states.size());
   if (peer.report && report.poll_count > peer.report->poll_count)
     isolation_.period_poll_count += report.poll_count - peer.report->poll_count;
-  peer = {{}, std::move(report), heartbeat_number};
+  const bool is_first_report = !peer.report || peer.report->process_id != report.process_id;
+  const std::uint64_t confirmation_heartbeat = is_first_report || report.names_process(own_report)
+                                                   ? report.heartbeat_count
+                                                   : peer.confirmation_heartbeat;
+  peer = {{}, std::move(report), heartbeat_number, confirmation_heartbeat};
+  return {};
 }
 
 void FailureDetector::add_to_report(DeviceReport& report) const {
@@ -161,6 +226,7 @@ void FailureDetector::add_to_report(DeviceReport& report) const {
   for (const Peer& peer : peers_) {
     report.silence_ms.push_back(peer.silence / std::chrono::milliseconds(1));
     report.answered_heartbeats.push_back(peer.answered_heartbeat);
+    report.peer_process_ids.push_back(peer.report ? peer.report->process_id : 0);
   }
 }
 
@@ -168,13 +234,25 @@ RackView FailureDetector::get_view(DeviceReport own_report) const {
   RackView view{own_device_};
   const std::lock_guard lock(mutex_);
   own_report.silence_ms.clear();
+  own_report.peer_process_ids.clear();
+  std::size_t device_count = own_report.device_states.size() > to_integer(own_device_)
+                                 ? own_report.device_states.size()
+                                 : listed_device_count_;
   for (const Peer& peer : peers_) {
-    view.reports.push_back(peer.silence < kFailureTimeout ? peer.report : std::nullopt);
+    const std::optional<DeviceReport>& report =
+        view.reports.emplace_back(peer.silence < kFailureTimeout ? peer.report : std::nullopt);
     own_report.silence_ms.push_back(peer.silence / std::chrono::milliseconds(1));
+    own_report.peer_process_ids.push_back(peer.report ? peer.report->process_id : 0);
+    if (peer.conflicting_report) view.conflicting_reports.push_back(*peer.conflicting_report);
+    if (!report) continue;
+    if (!own_report.has_adopted_map)
+      device_count = std::max(device_count, report->device_states.size());
+    if (reaches_other_process(*report, own_report) &&
+        report->answered_heartbeats.at(to_integer(own_device_)) > peer.confirmation_heartbeat) {
+      view.duplicate_observers.push_back(report->device);
+    }
   }
-  view.reports.resize(own_report.device_states.size() > to_integer(own_device_)
-                          ? own_report.device_states.size()
-                          : listed_device_count_);
+  view.reports.resize(device_count);
   view.reports[to_integer(own_device_)] = std::move(own_report);
   return view;
 }

@@ -23,6 +23,11 @@ struct RackView {
   DeviceId own_device{};
   // The latest report of each device that responded within kFailureTimeout, and this device's own.
   std::vector<std::optional<DeviceReport>> reports;
+  // Equally recent reports that contradict this device's map, in no order. Their devices count as
+  // silent. See lineage_check.h.
+  std::vector<DeviceReport> conflicting_reports;
+  // The devices at which another process has answered for `own_device` while this one ran.
+  std::vector<DeviceId> duplicate_observers;
 
   [[nodiscard]] std::uint32_t get_device_count() const { return reports.size(); }
   [[nodiscard]] const std::optional<DeviceReport>& get_report(DeviceId device) const {
@@ -37,6 +42,13 @@ struct RackView {
   // The first that is not drained.
   [[nodiscard]] DeviceId find_first_device() const;
   [[nodiscard]] bool has_all_reports() const;
+  // Whether this process is the one at its address for a majority of the devices in `reports`,
+  // which includes itself and at least one other. Only then does it change the map or etcd.
+  [[nodiscard]] bool is_identity_confirmed() const;
+  // Whether that majority is lacking because of `duplicate_observers`.
+  [[nodiscard]] bool is_duplicate() const;
+  // Whether some device reaches another process at the address of `device`, which has a report.
+  [[nodiscard]] bool is_identity_disputed(DeviceId device) const;
 };
 
 // Returns the number of replicas that `map` has on each device.
@@ -51,7 +63,8 @@ struct RackView {
 // Thread-safe.
 class FailureDetector {
  public:
-  // A view has `device_count` devices until this one has a map.
+  // Until this device adopts a map, a view has the devices of the largest map that a report names,
+  // and without its own map at least `device_count`.
   FailureDetector(DeviceId own_device, std::uint32_t device_count, Clock& clock);
 
   // To be called every kHeartbeatInterval. Time during which this process did not run counts
@@ -59,8 +72,10 @@ class FailureDetector {
   void count_elapsed_time(const shard::NodeTraffic& traffic);
   // Returns the number of a request that the caller sends afterwards.
   [[nodiscard]] std::uint64_t begin_heartbeat();
-  // `report` is a response, so the link to its device works in both directions.
-  void record_response(std::uint64_t heartbeat_number, DeviceReport report);
+  // `report` is a response, so the link to its device works in both directions. Fails with
+  // `conflict`, and leaves that device silent, if the two devices have contradicting maps.
+  [[nodiscard]] Status record_response(std::uint64_t heartbeat_number, DeviceReport report,
+                                       const DeviceReport& own_report);
 
   // Sets the fields from `silence_ms` to `is_isolated`.
   void add_to_report(DeviceReport& report) const;
@@ -71,6 +86,11 @@ class FailureDetector {
     Duration silence{};
     std::optional<DeviceReport> report;
     std::uint64_t answered_heartbeat = 0;
+    // The peer's `heartbeat_count` in its first report, or in the latest that named this process.
+    std::uint64_t confirmation_heartbeat = 0;
+    // The latest response, if it was refused, and the time since then.
+    std::optional<DeviceReport> conflicting_report;
+    Duration conflict_age{};
   };
 
   // Since a node last reached this device.
@@ -84,6 +104,8 @@ class FailureDetector {
   };
 
   void update_isolation(Duration step);
+  [[nodiscard]] Status check_report(const DeviceReport& report,
+                                    const DeviceReport& own_report) const;
 
   const DeviceId own_device_;
   const std::uint32_t listed_device_count_;

@@ -37,15 +37,12 @@ std::optional<ShardMap> MapFile::get_map() const {
 
 Status MapFile::save_map(const ShardMap& map) {
   const std::lock_guard lock(mutex_);
-  if (is_synced_ && map_ && map_->geometry.pool_id == map.geometry.pool_id &&
-      map_->version >= map.version) {
-    return {};
-  }
+  if (is_synced_ && map_ && map_->get_position().descends_from(map.get_position())) return {};
   if (std::error_code error; !map_ || file_size(path_, error) != 2 * kSlotBytes)
     RACKPOOL_TRY(replace_file(path_, std::string(2 * kSlotBytes, '\0'), Durability::power_loss));
   else if (!is_synced_)
     RACKPOOL_TRY(sync_file(path_));
-  const std::vector<std::byte> encoded_map = map.encode();
+  const std::vector<std::byte> encoded_map = map.encode_with_lineage();
   std::vector<std::byte> slot;
   shard::append_value(slot, SlotHeader{sequence_ + 1, encoded_map.size()});
   slot.insert(slot.end(), encoded_map.begin(), encoded_map.end());

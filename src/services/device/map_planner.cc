@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "services/device/device_status.h"
+#include "services/device/lineage_check.h"
 #include "services/device/move_planner.h"
 
 namespace rackpool::device {
@@ -26,6 +27,17 @@ bool MapPlanner::has_ended(const ChainMember& member) const {
   return report != nullptr && report->find_replica(member.replica) == nullptr;
 }
 
+bool MapPlanner::is_only_process(DeviceId device) const {
+  for (std::uint32_t id = 0; id < is_live_.size(); ++id) {
+    const std::optional<DeviceReport>& observer = view_.reports[id];
+    if (is_live_[id] && DeviceId{id} != device &&
+        !(observer && observer->names_process(get_checked(view_.get_report(device))))) {
+      return false;
+    }
+  }
+  return !view_.is_identity_disputed(device);
+}
+
 // Only the survivor knows that it has outlived `member`. If both fail at about the same time,
 // neither is removed, so that the memory of either can restore the shard. RedundancyCheck relies on
 // it too.
@@ -41,8 +53,13 @@ bool MapPlanner::can_take_replica(DeviceId device) const {
 }
 
 bool MapPlanner::have_complete_members_ended(const ReplicaChain& chain) const {
-  return chain.term != 0 && has_ended(chain.head) &&
-         (!chain.is_tail_complete || has_ended(chain.tail));
+  // A process proves nothing about the replicas of another one that has the same device id.
+  const auto has_ended_everywhere = [&](const ChainMember& member) {
+    return has_ended(member) &&
+           (is_only_process(member.device) || RACKPOOL_MUTANT(trust_disputed_process));
+  };
+  return chain.term != 0 && has_ended_everywhere(chain.head) &&
+         (!chain.is_tail_complete || has_ended_everywhere(chain.tail));
 }
 
 // A device reports no memory that it knows to be old. If its records were rolled back too, the
@@ -157,31 +174,15 @@ std::optional<ReplicaPlan> MapPlanner::plan_move() const {
   return ReplicaPlan{move->shard, ReplicaPlan::Role::joiner, move->leaving};
 }
 
-// A device with an old disk may have a map of an earlier pool, whose versions are unrelated.
 std::optional<DeviceId> select_newest_map(const RackView& view) {
-  // After a power failure of all devices, only the maps on their disks are left.
-  if (std::ranges::none_of(view.reports, [](const std::optional<DeviceReport>& report) {
-        return report && (report->has_adopted_map || !report->saved_replicas.empty());
-      })) {
-    return std::nullopt;
-  }
-  std::optional<DeviceId> best_device;
-  std::tuple<std::size_t, std::size_t, std::uint64_t> best_rank;
   for (const std::optional<DeviceReport>& report : view.reports) {
-    if (!report || report->pool_id == 0) continue;
-    std::size_t adopter_count = 0;
-    std::size_t holder_count = 0;
-    for (const std::optional<DeviceReport>& other : view.reports) {
-      if (!other || other->pool_id != report->pool_id) continue;
-      ++holder_count;
-      adopter_count += other->has_adopted_map;
-    }
-    if (const std::tuple rank(adopter_count, holder_count, report->map_version); rank > best_rank) {
-      best_device = report->device;
-      best_rank = rank;
+    if (report && std::ranges::all_of(view.reports, [&](const std::optional<DeviceReport>& other) {
+          return !other || may_succeed(*report, *other);
+        })) {
+      return report->device;
     }
   }
-  return best_device;
+  return std::nullopt;
 }
 
 }  // namespace rackpool::device

@@ -39,6 +39,8 @@ class MapPlanner {
   [[nodiscard]] bool is_running(const ChainMember& member) const;
   // A proof, unlike a silence.
   [[nodiscard]] bool has_ended(const ChainMember& member) const;
+  // Whether every live device reaches the process whose report the view has for `device`.
+  [[nodiscard]] bool is_only_process(DeviceId device) const;
   [[nodiscard]] bool should_remove(const ChainMember& member, const ChainMember& survivor) const;
   [[nodiscard]] bool can_take_replica(DeviceId device) const;
   [[nodiscard]] bool have_complete_members_ended(const ReplicaChain& chain) const;
@@ -52,8 +54,9 @@ class MapPlanner {
   const std::vector<bool>& is_live_;
 };
 
-// Returns the device whose map an empty or outdated store must receive, or nullopt if no device has
-// one. Every device has a report in `view`.
+// Returns the device that must seed an empty or outdated store: the first whose map may replace
+// those of all others. Returns nullopt if the maps contradict each other. Every device has a report
+// in `view`.
 [[nodiscard]] std::optional<DeviceId> select_newest_map(const RackView& view);
 
 }  // namespace rackpool::device

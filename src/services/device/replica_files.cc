@@ -14,6 +14,7 @@
 #include "core/fabric/transport/local/device_files.h"
 #include "core/layout/layout.h"
 #include "services/device/replica_header.h"
+#include "services/device/saved_map.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 
@@ -169,15 +170,13 @@ fs::path ReplicaFiles::get_path(ShardId shard, ReplicaId replica) const {
 }
 
 std::optional<ShardMap> ReplicaFiles::load_map() const {
-  Result<ShardMap> map =
-      ShardMap::decode(to_bytes(daemon::read_file(directory_ / kMapName).value_or("")));
-  return map ? std::optional(std::move(*map)) : std::nullopt;
+  return read_map(directory_).value_or(std::nullopt);
 }
 
 Status ReplicaFiles::save_map(const ShardMap& map) const {
-  const std::vector<std::byte> bytes = map.encode();
-  return update_file(directory_ / kMapName,
-                     {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  return write_map(directory_, map, [](const fs::path& path, Bytes bytes) {
+    return update_file(path, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  });
 }
 
 std::vector<ReplicaReport> ReplicaFiles::list_replicas(const ShardMap& map) const {

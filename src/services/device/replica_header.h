@@ -9,8 +9,7 @@
 
 namespace rackpool::device {
 
-// The names in a device's memory and in its snapshot.
-inline constexpr const char* kMapName = "map";
+// Of the names in a device's memory and in its snapshot.
 inline constexpr std::string_view kReplicaPrefix = "replica-";
 
 // The pool's address space follows its page.

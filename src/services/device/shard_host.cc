@@ -6,6 +6,7 @@
 #include "core/fabric/transport/local/device_files.h"
 #include "core/pool/creation/shard_plan.h"
 #include "services/device/device_status.h"
+#include "services/device/lineage_check.h"
 
 namespace rackpool::device {
 namespace {
@@ -57,8 +58,7 @@ ShardHost::ShardHost(ShardHostOptions options)
     spdlog::warn("{} counts as lost: its session record is newer or missing", path.native());
   std::optional<ShardMap> map = files_.load_map();
   if (std::optional<ShardMap> persisted = map_file_.get_map();
-      persisted && (!map || (persisted->geometry.pool_id == map->geometry.pool_id &&
-                             persisted->version > map->version))) {
+      persisted && (!map || persisted->get_position().descends_from(map->get_position()))) {
     map = std::move(*persisted);
   }
   if (map) {
@@ -86,12 +86,16 @@ void ShardHost::adopt_map(const ShardMap& map) {
   State state = get_state();
   const bool is_adopted = state.server != nullptr;
   const bool is_same_pool = state.map && state.map->geometry.pool_id == map.geometry.pool_id;
-  if (is_replaced_ || (is_same_pool && map.version < state.map->version + (is_adopted ? 1 : 0)))
+  DeviceReport report;
+  add_to_report(report);
+  if (is_replaced_ || !may_succeed(map, report) ||
+      (is_adopted && map.version == report.map_version))
     return;
   if (const Status status = files_.save_map(map); !status)
     spdlog::error("cannot save the shard map: {}", status.error().message);
-  if (is_adopted && !is_same_pool) {
+  if (state.map && !is_same_pool)
     spdlog::warn("every shard of the pool is lost with its values; starting an empty pool");
+  if (is_adopted && !is_same_pool) {
     is_replaced_ = true;
     return options_.on_pool_replaced();
   }
@@ -106,11 +110,17 @@ void ShardHost::adopt_map(const ShardMap& map) {
   state_ = std::move(state);
 }
 
-void ShardHost::adopt_peer_map(const ShardMap& map) {
-  // Of two first adoptions that race, the later one at worst restarts the process.
-  const State state = get_state();
-  if (state.server == nullptr || state.map->geometry.pool_id == map.geometry.pool_id)
-    adopt_map(map);
+void ShardHost::forget_map() {
+  const std::lock_guard adoption_lock(adoption_mutex_);
+  DeviceReport report;
+  add_to_report(report);
+  if (is_replaced_ || !report.has_map() || report.has_replicas()) return;
+  spdlog::warn("ignoring {}: this device has no replica, and the others have another map",
+               describe_map(report));
+  is_replaced_ = report.has_adopted_map;
+  if (is_replaced_) return options_.on_pool_replaced();
+  const std::lock_guard lock(state_mutex_);
+  state_ = {};
 }
 
 Result<ShardMap> ShardHost::create_map() {
@@ -179,9 +189,7 @@ shard::NodeTraffic ShardHost::take_node_traffic() {
 std::shared_ptr<const ShardMap> ShardHost::add_to_report(DeviceReport& report) const {
   State state = get_state();
   if (!state.map) return nullptr;
-  report.pool_id = state.map->geometry.pool_id;
-  report.map_version = state.map->version;
-  report.device_states = state.map->list_device_states();
+  report.set_map(*state.map);
   report.saved_replicas = std::move(state.saved_replicas);
   report.has_adopted_map = state.server != nullptr;
   if (state.server == nullptr) return nullptr;

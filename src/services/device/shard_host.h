@@ -19,7 +19,7 @@ struct ShardHostOptions {
   shard::DeviceWords* device_words = nullptr;
   // Called once, with the first adopted map. The result outlives every call to the host.
   std::function<shard::ShardServer&(const ShardMap&)> start_server;
-  // A ShardServer serves one pool. After this call, the host ignores all maps.
+  // A ShardServer serves one pool of one lineage. After this call, the host ignores all maps.
   std::function<void()> on_pool_replaced;
 };
 
@@ -32,7 +32,7 @@ class ShardHost final : public ReplicaHost {
   // Waits for the disk if a replica of this device may then continue without a complete copy. If
   // that write fails, it ignores `map`.
   void adopt_map(const ShardMap& map) override;
-  void adopt_peer_map(const ShardMap& map) override;
+  void forget_map() override;
   [[nodiscard]] Result<ShardMap> create_map() override;
   [[nodiscard]] Result<ReplicaId> add_replica(const ReplicaPlan& plan) override;
   void remove_replica(ShardId shard) override;

@@ -6,6 +6,7 @@
 #include <sys/statfs.h>
 
 #include <csignal>
+#include <future>
 #include <iostream>
 
 #include "core/base/errors.h"
@@ -32,8 +33,15 @@ Result<ExitReason> serve_until_signal(const daemon::RackLayout& rack, std::uint3
   const daemon::ProcessLayout layout = rack.get_device(device_id);
   RACKPOOL_ASSIGN(settings, daemon::load_settings(layout.get_settings_file()));
   ::unlink(layout.get_cut_file().c_str());
-  RACKPOOL_ASSIGN(process, DeviceProcess::start(rack, settings,
-                                                [] { ::kill(::getpid(), kPoolReplacedSignal); }));
+  std::promise<Error> failure_promise;
+  std::future<Error> failure = failure_promise.get_future();
+  const auto handle_failure = [&](Error error) {
+    failure_promise.set_value(std::move(error));
+    ::kill(::getpid(), SIGTERM);
+  };
+  RACKPOOL_ASSIGN(process, DeviceProcess::start(
+                               rack, settings, [] { ::kill(::getpid(), kPoolReplacedSignal); },
+                               handle_failure));
   while (true) {
     int signal_number = 0;
     sigwait(&signals, &signal_number);
@@ -41,6 +49,8 @@ Result<ExitReason> serve_until_signal(const daemon::RackLayout& rack, std::uint3
     if (signal_number != daemon::kCutSignal) {
       RACKPOOL_ASSIGN(replicas, open_process_replicas("/proc/self"));
       final_replicas = std::move(replicas);
+      if (failure.wait_for(Duration::zero()) == std::future_status::ready)
+        return tl::unexpected(failure.get());
       return ExitReason::stop_signal;
     }
     const std::string directions = daemon::read_file(layout.get_cut_file()).value_or("");

@@ -15,6 +15,7 @@
 #include "services/device/etcd_map_store.h"
 #include "services/device/reset_counter.h"
 #include "services/device/shard_host.h"
+#include "services/device/store_key.h"
 #include "services/pool_process/device_server.h"
 #include "services/support/files.h"
 
@@ -23,6 +24,10 @@ namespace {
 
 // A new connection then replaces one whose packets were lost.
 constexpr Duration kHeartbeatTimeout = std::chrono::seconds(1);
+// For a drained device that does not respond.
+constexpr Duration kDrainedHeartbeatInterval = std::chrono::milliseconds(250);
+// Within this time, a heartbeat of a running pool reaches each device that it names.
+constexpr Duration kDiscoveryTimeout = kHeartbeatTimeout + 2 * kDrainedHeartbeatInterval;
 constexpr Duration kControllerInterval = kHeartbeatInterval / 2;
 
 Result<DeviceAddress> parse_device_address(const std::string& text) {
@@ -45,10 +50,18 @@ EtcdCredentials find_etcd_credentials(const std::filesystem::path& directory) {
   return {find_file(kAuthorityFileName), find_file(kEtcdIdentityFileName)};
 }
 
+bool has_all_entries(const DeviceReport& report) {
+  return report.silence_ms.size() == kMaxDeviceCount &&
+         report.answered_heartbeats.size() == kMaxDeviceCount &&
+         (report.is_from_previous_release() || report.peer_process_ids.size() == kMaxDeviceCount) &&
+         report.device_states.size() <= kMaxDeviceCount;
+}
+
 class RunningDevice final : public DeviceProcess {
  public:
-  explicit RunningDevice(const daemon::Settings& settings)
+  RunningDevice(const daemon::Settings& settings, std::function<void(Error)> on_failure)
       : settings_(settings),
+        on_failure_(std::move(on_failure)),
         addresses_(split_list(settings.pool_address)),
         identity_{.device = DeviceId{settings.device_id},
                   .address_digest = compute_address_digest(addresses_),
@@ -67,6 +80,9 @@ class RunningDevice final : public DeviceProcess {
   Status start(const daemon::RackLayout& rack, std::function<void()> on_pool_replaced) {
     RACKPOOL_TRY(prepare_store(rack.get_device(settings_.device_id).get_etcd_directory()));
     RACKPOOL_TRY(prepare_local_access(local::DeviceFiles(rack.directory)));
+    // A rack directory with the first two devices has started all of them.
+    if (!exists(rack.get_device(0).directory) || !exists(rack.get_device(1).directory))
+      discovery_end_time_ = clock_.get_time() + kDiscoveryTimeout;
     PoolOptions pool = settings_.pool;
     pool.is_remote = true;
     host_ = std::make_unique<ShardHost>(ShardHostOptions{
@@ -158,10 +174,44 @@ class RunningDevice final : public DeviceProcess {
     pthread_setname_np(threads.back().native_handle(), name);
   }
 
-  // The settings' addresses, and then those that only the map has.
+  // The settings' addresses, then those that only the map has, and then those of `learn_address`.
+  // Taken after a view, they have an entry for each of its devices.
   [[nodiscard]] std::vector<std::string> list_addresses() const {
     const std::shared_ptr<const ShardMap> map = host_->get_map();
-    return map ? map->extend_addresses(addresses_) : addresses_;
+    std::vector<std::string> addresses = map ? map->extend_addresses(addresses_) : addresses_;
+    const std::lock_guard lock(address_mutex_);
+    while (addresses.size() < learned_addresses_.size())
+      addresses.push_back(learned_addresses_[addresses.size()]);
+    return addresses;
+  }
+
+  // The caller holds `address_mutex_`.
+  void learn_address(std::size_t device, const std::string& address) {
+    if (device >= kMaxDeviceCount) return;
+    learned_addresses_.resize(std::max(learned_addresses_.size(), device + 1));
+    if (!address.empty()) learned_addresses_[device] = address;
+  }
+
+  // The devices of the settings may all have been drained and erased. They must then find the
+  // devices that were added later, instead of a store for a second pool.
+  [[nodiscard]] bool is_discovering_pool(const RackView& view) const {
+    return clock_.get_time() < discovery_end_time_ &&
+           std::ranges::none_of(
+               view.reports,
+               [](const std::optional<DeviceReport>& report) {
+                 return report && report->has_map();
+               });
+  }
+
+  // Peers and nodes that are still connected to a duplicate reconnect only once it has ended.
+  void stop_if_duplicate(const RackView& view) {
+    if (!on_failure_ || !view.is_duplicate()) return;
+    std::exchange(on_failure_, nullptr)(
+        {ErrorCode::conflict,
+         concatenate("this process is a duplicate of device ", settings_.device_id, ": device ",
+                     to_integer(view.duplicate_observers.front()), " reaches another process at ",
+                     addresses_.at(settings_.device_id),
+                     "; stop one of the two, or give a new device the next pool.device_id")});
   }
 
   [[nodiscard]] std::vector<DeviceAddress> list_etcd_addresses() const {
@@ -173,6 +223,9 @@ class RunningDevice final : public DeviceProcess {
 
   void update_peers() {
     const RackView view = get_view();
+    stop_if_duplicate(view);
+    if (!supervisor_ && !is_discovering_pool(view))
+      store_key_number_.store(select_store_key_number(view));
     std::vector<std::string> addresses = list_addresses();
     for (std::uint32_t id = 0; id < addresses.size(); ++id) {
       if (view.is_drained(DeviceId{id})) addresses[id].clear();
@@ -189,14 +242,20 @@ class RunningDevice final : public DeviceProcess {
         [this, peer, last_problem = std::string(), address = std::string(),
          client = std::unique_ptr<tcp::ControlClient>()]() mutable {
           const std::vector<std::string> addresses = list_addresses();
-          if (to_integer(peer) >= addresses.size()) return kHeartbeatInterval;
+          if (to_integer(peer) >= addresses.size() || addresses[to_integer(peer)].empty())
+            return kHeartbeatInterval;
           if (std::exchange(address, addresses[to_integer(peer)]) != address || !client)
             client = std::make_unique<tcp::ControlClient>(address, settings_.credentials_directory);
           const Status status = exchange_heartbeat(peer, *client);
           std::string problem = status ? "responds" : status.error().message;
-          if (problem != last_problem) spdlog::info("device {}: {}", to_integer(peer), problem);
+          if (problem != last_problem) {
+            spdlog::log(
+                has_error(status, ErrorCode::conflict) ? spdlog::level::err : spdlog::level::info,
+                "device {}: {}", to_integer(peer), problem);
+          }
           last_problem = std::move(problem);
-          return !status && get_view().is_drained(peer) ? kHeartbeatTimeout : kHeartbeatInterval;
+          return !status && get_view().is_drained(peer) ? kDrainedHeartbeatInterval
+                                                        : kHeartbeatInterval;
         });
   }
 
@@ -228,7 +287,7 @@ class RunningDevice final : public DeviceProcess {
     if (!supervisor_) return;
     start_thread("device-etcd", [this] {
       const RackView view = get_view();
-      supervisor_->run_step(view, list_etcd_addresses());
+      if (!is_discovering_pool(view)) supervisor_->run_step(view, list_etcd_addresses());
       return kHeartbeatInterval;
     });
   }
@@ -239,6 +298,7 @@ class RunningDevice final : public DeviceProcess {
     report.available_bytes = available_bytes_.load();
     detector_.add_to_report(report);
     controller_->add_to_report(report);
+    report.store_key_number = store_key_number_.load();
     if (supervisor_) supervisor_->add_to_report(report);
     return host_->add_to_report(report);
   }
@@ -249,7 +309,7 @@ class RunningDevice final : public DeviceProcess {
     return detector_.get_view(std::move(report));
   }
 
-  [[nodiscard]] std::vector<std::byte> respond(Bytes request_bytes) const {
+  [[nodiscard]] std::vector<std::byte> respond(Bytes request_bytes) {
     const Result<ControlRequest> request = decode_request(request_bytes);
     if (!request) return {};
     controller_->handle_request(*request);
@@ -257,27 +317,45 @@ class RunningDevice final : public DeviceProcess {
     const std::shared_ptr<const ShardMap> map = fill_report(response.report);
     if (map && (map->geometry.pool_id != request->pool_id || map->version > request->map_version))
       response.map = *map;
+    if (request->pool_id == 0 && response.report.has_map()) response.addresses = list_addresses();
+    if (const auto& sender = request->sender;
+        sender && !map && sender->address_digest == identity_.address_digest) {
+      const std::lock_guard lock(address_mutex_);
+      learn_address(to_integer(sender->device), sender->address);
+    }
     return encode_response(response);
   }
 
   Status exchange_heartbeat(DeviceId peer, tcp::ControlClient& client) {
     if (is_cut_.load()) return make_error(ErrorCode::unavailable, "this device is cut off");
-    DeviceReport own_report;
-    const ControlRequest request = host_->add_to_report(own_report)
-                                       ? ControlRequest{own_report.pool_id, own_report.map_version}
-                                       : ControlRequest{};
+    DeviceReport own_report = identity_;
+    ControlRequest request;
+    if (host_->add_to_report(own_report)) request = {own_report.pool_id, own_report.map_version};
+    if (own_report.device_states.size() > settings_.device_id)
+      request.sender = {identity_.device, identity_.address_digest,
+                        addresses_[settings_.device_id]};
     const std::uint64_t heartbeat_number = detector_.begin_heartbeat();
     RACKPOOL_ASSIGN(
         response,
         client.call(encode_request(request), kHeartbeatTimeout).and_then(decode_response));
     if (response.report.device != peer ||
         response.report.address_digest != identity_.address_digest ||
-        response.report.silence_ms.size() != kMaxDeviceCount) {
+        !has_all_entries(response.report)) {
       return make_error(
           ErrorCode::invalid_argument,
           "ignored, because its --device or --pool-address contradicts this device's");
     }
-    detector_.record_response(heartbeat_number, std::move(response.report));
+    own_report = identity_;
+    host_->add_to_report(own_report);
+    {
+      const std::lock_guard lock(address_mutex_);
+      const std::size_t device_count = response.report.device_states.size();
+      RACKPOOL_TRY(
+          detector_.record_response(heartbeat_number, std::move(response.report), own_report));
+      response.addresses.resize(device_count);
+      for (std::size_t device = 0; device < device_count; ++device)
+        learn_address(device, response.addresses[device]);
+    }
     if (!response.map || response.map->device_count <= settings_.device_id ||
         get_view().is_drained(peer))
       return {};
@@ -301,7 +379,14 @@ class RunningDevice final : public DeviceProcess {
 
   Clock& clock_ = get_system_clock();
   const daemon::Settings settings_;
+  // For the thread of `update_peers`.
+  std::function<void(Error)> on_failure_;
   const std::vector<std::string> addresses_;
+  mutable std::mutex address_mutex_;
+  // From heartbeats before the first adoption, by device id. Unknown ones are empty.
+  std::vector<std::string> learned_addresses_;
+  std::atomic<std::uint64_t> store_key_number_{0};
+  TimePoint discovery_end_time_;
   // The fields of a report that never change.
   const DeviceReport identity_;
   FailureDetector detector_;
@@ -326,10 +411,11 @@ class RunningDevice final : public DeviceProcess {
 
 }  // namespace
 
-Result<std::unique_ptr<DeviceProcess>> DeviceProcess::start(
-    const daemon::RackLayout& rack, const daemon::Settings& settings,
-    std::function<void()> on_pool_replaced) {
-  auto device = std::make_unique<RunningDevice>(settings);
+Result<std::unique_ptr<DeviceProcess>> DeviceProcess::start(const daemon::RackLayout& rack,
+                                                            const daemon::Settings& settings,
+                                                            std::function<void()> on_pool_replaced,
+                                                            std::function<void(Error)> on_failure) {
+  auto device = std::make_unique<RunningDevice>(settings, std::move(on_failure));
   RACKPOOL_TRY(device->start(rack, std::move(on_pool_replaced)));
   return device;
 }

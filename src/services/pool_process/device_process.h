@@ -13,10 +13,11 @@ namespace rackpool::device {
 class DeviceProcess {
  public:
   // Returns once the device is listening. After `on_pool_replaced`, which any thread may call, only
-  // a new DeviceProcess serves the new pool.
+  // a new DeviceProcess serves the new pool. After `on_failure`, which is called at most once, the
+  // caller must destroy it.
   [[nodiscard]] static Result<std::unique_ptr<DeviceProcess>> start(
       const daemon::RackLayout& rack, const daemon::Settings& settings,
-      std::function<void()> on_pool_replaced);
+      std::function<void()> on_pool_replaced, std::function<void(Error)> on_failure);
   virtual ~DeviceProcess() = default;
 
   // An injected fault. A cut in either direction also cuts the device off from etcd.

@@ -13,6 +13,7 @@
 #include "services/device/etcd_program.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
+#include "tools/rack/device_identity.h"
 #include "tools/rack/device_memory.h"
 #include "tools/rack/existing_pool.h"
 #include "tools/rack/listen_address.h"
@@ -151,9 +152,9 @@ Result<std::vector<Process>> spawn_devices(const RackLayout& rack,
 
 // A pool with a lost shard stays unavailable, but is readable unless that is the root. Copies take
 // as long as the pool is large, and an operator's etcd may be down, so only the pool's availability
-// has a timeout.
+// has a timeout. `previous_map` is the one that the rack had kept, or null.
 Status wait_for_pool(const RackLayout& rack, const Process& first_process,
-                     const PoolLocation& location) {
+                     const PoolLocation& location, const ShardMap* previous_map) {
   constexpr Duration kCopyTimeout = std::chrono::seconds(60);
   device::DeviceSetStatus status;
   const auto update_status = [&] { status = get_checked(device::query_devices(location)); };
@@ -172,6 +173,11 @@ Status wait_for_pool(const RackLayout& rack, const Process& first_process,
          std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
     update_status();
+  }
+  if (previous_map != nullptr && status.map &&
+      status.map->geometry.pool_id != previous_map->geometry.pool_id) {
+    std::cerr << "rackpool: warning: the pool in memory is gone with its values; created an empty "
+                 "one\n";
   }
   if (status.lost_shards.empty()) return {};
   const ShardMap& map = get_checked(status.map);
@@ -288,6 +294,8 @@ Result<PoolOptions> launch_all_devices(RackChange& change, Settings settings) {
         concatenate("the rack in ", rack.directory.native(),
                     " already has devices; 'rackpool fault restart --pool' restarts them"));
   }
+  const SavedDeviceMaps saved_maps = load_saved_device_maps(rack);
+  RACKPOOL_TRY(check_all_devices_are_local(rack, saved_maps));
   RACKPOOL_ASSIGN(addresses, select_addresses(settings));
   settings.listen_address = addresses.front();
   RACKPOOL_TRY(check_listen_settings(settings));
@@ -310,7 +318,7 @@ Result<PoolOptions> launch_all_devices(RackChange& change, Settings settings) {
   RACKPOOL_ASSIGN(processes, spawn_devices(rack, device_ids));
   const PoolLocation location{.address = settings.pool_address,
                               .credentials_directory = settings.credentials_directory};
-  RACKPOOL_TRY(wait_for_pool(rack, processes.front(), location));
+  RACKPOOL_TRY(wait_for_pool(rack, processes.front(), location, find_newest_saved_map(saved_maps)));
   RACKPOOL_ASSIGN(status, daemon::load_pool_status(location));
   RACKPOOL_TRY(publish_pool_address(rack, settings.pool_address, settings.credentials_directory));
   return status.options;
@@ -331,11 +339,25 @@ Status launch_device(RackChange& change, Settings settings, StartMode mode) {
         "with --transport file is on one machine, and accepts no --pool-address (pool.address)");
   const ProcessLayout layout = rack.get_device(id);
   RACKPOOL_TRY(check_not_running(layout, describe_device(id)));
+  const SavedDeviceMaps saved_maps = load_saved_device_maps(rack);
+  RACKPOOL_TRY(check_device_id(rack, saved_maps, id, addresses));
   if (settings.listen_address.empty()) settings.listen_address = addresses[id];
   // A device is the server of the nodes, and a client of the other devices.
   for (const tcp::TlsRole role : {tcp::TlsRole::pool_process, tcp::TlsRole::node})
     RACKPOOL_TRY(tcp::create_tls_context(settings.credentials_directory, role));
   RACKPOOL_TRY(check_ports_are_free(settings, settings.listen_address));
+  if (device::is_device_responding(addresses[id], settings.credentials_directory)) {
+    return make_error(
+        ErrorCode::conflict,
+        concatenate("another process already serves as device ", id, " at ", addresses[id],
+                    "; stop it to replace it, or give a new device the "
+                    "next --device (pool.device_id)"));
+  }
+  if (saved_maps.contains(id) && !find_device_pool(rack)) {
+    std::cerr << "rackpool: warning: the memory of device " << id
+              << " is gone; the pool keeps only the values that other devices have, and starts "
+                 "empty if none has any\n";
+  }
   RACKPOOL_TRY(prepare_devices(change, settings, 1));
   RACKPOOL_TRY(change.create_process_files(layout, settings));
   RACKPOOL_TRY(publish_pool_address(rack, settings.pool_address, settings.credentials_directory));

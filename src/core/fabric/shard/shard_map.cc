@@ -45,6 +45,33 @@ struct EncodedDevice {
   std::uint32_t address_bytes;
 };
 
+// The branches, the replaced replicas and a second checksum follow it.
+struct LineageHeader {
+  std::uint32_t branch_count;
+  std::uint32_t replaced_replica_count;
+};
+
+// Returns nullopt if a count is out of range.
+std::optional<Lineage> read_lineage(shard::WireReader& reader) {
+  const auto header = reader.read_value<LineageHeader>();
+  if (header.branch_count == 0 || header.branch_count > kMaxBranchCount ||
+      header.replaced_replica_count > 2 * kMaxShardCount) {
+    return std::nullopt;
+  }
+  Lineage lineage;
+  while (lineage.branches.size() < header.branch_count)
+    lineage.branches.push_back(reader.read_value<LineageBranch>());
+  while (lineage.replaced_replicas.size() < header.replaced_replica_count)
+    lineage.replaced_replicas.push_back(reader.read_value<ReplicaId>());
+  return lineage;
+}
+
+void append_complete_members(const ReplicaChain& chain, std::vector<ReplicaId>& replicas) {
+  for (const ChainMember& member : {chain.head, chain.tail}) {
+    if (chain.is_complete_member(member.replica)) replicas.push_back(member.replica);
+  }
+}
+
 bool has_valid_joiner(const ReplicaChain& chain) {
   const auto is_distinct = [&](const ChainMember& member) {
     return member.device != chain.joiner.device && member.replica != chain.joiner.replica;
@@ -230,6 +257,14 @@ std::vector<ShardId> ShardMap::list_lost_shards() const {
   return shards;
 }
 
+std::vector<ReplicaId> ShardMap::list_lost_replicas() const {
+  std::vector<ReplicaId> replicas = lineage.replaced_replicas;
+  for (const ReplicaChain& chain : chains) {
+    if (chain.is_lost) append_complete_members(chain, replicas);
+  }
+  return replicas;
+}
+
 Error ShardMap::make_loss_error() const {
   std::string message = "the pool has lost every copy of";
   const char* separator = " ";
@@ -255,6 +290,18 @@ std::vector<std::byte> ShardMap::encode() const {
     shard::append_value(bytes, EncodedDevice{state, static_cast<std::uint32_t>(address.size())});
     shard::append_bytes(bytes, to_bytes(address));
   }
+  shard::append_value(bytes, hash_bytes(bytes));
+  return bytes;
+}
+
+std::vector<std::byte> ShardMap::encode_with_lineage() const {
+  std::vector<std::byte> bytes = encode();
+  if (lineage.branches.empty()) return bytes;
+  shard::append_value(bytes,
+                      LineageHeader{static_cast<std::uint32_t>(lineage.branches.size()),
+                                    static_cast<std::uint32_t>(lineage.replaced_replicas.size())});
+  for (const LineageBranch& branch : lineage.branches) shard::append_value(bytes, branch);
+  for (const ReplicaId replica : lineage.replaced_replicas) shard::append_value(bytes, replica);
   shard::append_value(bytes, hash_bytes(bytes));
   return bytes;
 }
@@ -295,12 +342,30 @@ Result<ShardMap> ShardMap::decode(Bytes bytes) {
     entry = {{reinterpret_cast<const char*>(address.data()), address.size()}, device.state};
     if (!is_valid_device(entry)) return make_map_error("an invalid device");
   }
-  const auto checksum = reader.read_value<std::uint64_t>();
+  auto checksum = reader.read_value<std::uint64_t>();
+  if (!reader.is_complete()) {
+    std::optional<Lineage> lineage = read_lineage(reader);
+    if (!lineage) return make_map_error("a wrong size or an invalid lineage");
+    map.lineage = std::move(*lineage);
+    checksum = reader.read_value<std::uint64_t>();
+  }
   if (!reader.is_complete() || checksum != hash_bytes(bytes.first(bytes.size() - kWordBytes)))
     return make_map_error("a wrong size or checksum");
   RACKPOOL_TRY(validate_geometry(map.geometry));
   if (!has_valid_ranges(map) || !has_valid_marks(map)) return make_map_error("an invalid range");
   return map;
+}
+
+void ShardMap::begin_branch(const ShardMap& previous, std::uint64_t branch_id) {
+  if (previous.geometry.pool_id != geometry.pool_id) {
+    lineage.replaced_replicas.clear();
+    for (const ReplicaChain& chain : previous.chains)
+      append_complete_members(chain, lineage.replaced_replicas);
+  }
+  lineage.branches = previous.get_position().get_branches();
+  if (lineage.branches.size() == kMaxBranchCount) lineage.branches.erase(lineage.branches.begin());
+  version = previous.version + 1;
+  lineage.branches.push_back({branch_id, version});
 }
 
 Status ShardMap::place_head(ShardId shard, ChainMember head) {

@@ -27,13 +27,12 @@
 
 #include "core/fabric/operations.h"
 #include "core/fabric/page_placement.h"
+#include "core/fabric/shard/lineage.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
 
 enum class DeviceId : std::uint32_t {};
-// Random, and drawn anew for each ShardServer::add_replica.
-enum class ReplicaId : std::uint64_t { none };
 
 inline constexpr std::uint32_t kMaxShardCount = 1024;
 inline constexpr std::uint32_t kMaxDeviceCount = 64;
@@ -128,7 +127,10 @@ struct ShardMap {
   std::vector<DeviceEntry> devices = std::vector<DeviceEntry>(device_count);
   // They never change.
   SingleCopyMarks marks;
+  // Only devices have it.
+  Lineage lineage;
 
+  [[nodiscard]] MapPosition get_position() const { return {geometry.pool_id, version, lineage}; }
   [[nodiscard]] std::uint32_t get_shard_count() const { return chains.size(); }
   [[nodiscard]] const ReplicaChain& get_chain(ShardId shard) const {
     return chains[to_integer(shard)];
@@ -153,12 +155,21 @@ struct ShardMap {
   // For example "shard 3 (devices 0 and 1)".
   [[nodiscard]] std::string describe_shard(ShardId shard) const;
   [[nodiscard]] std::vector<ShardId> list_lost_shards() const;
+  // Returns the complete members of the lost shards, and of the pool that this one has replaced.
+  [[nodiscard]] std::vector<ReplicaId> list_lost_replicas() const;
   // Names all lost shards, of which there is at least one.
   [[nodiscard]] Error make_loss_error() const;
 
+  // Omits `lineage`.
   [[nodiscard]] std::vector<std::byte> encode() const;
-  // Fails with `corrupt`. `bytes` is untrusted.
+  // Appends `lineage` to that encoding, unless it has no branch.
+  [[nodiscard]] std::vector<std::byte> encode_with_lineage() const;
+  // Accepts both encodings, and fails with `corrupt`. `bytes` is untrusted.
   [[nodiscard]] static Result<ShardMap> decode(Bytes bytes);
+
+  // Makes this map the first of a new branch that continues `previous`, which may be this map. If
+  // that is of another pool, this pool replaces it.
+  void begin_branch(const ShardMap& previous, std::uint64_t branch_id);
 
   // The transitions. Each fails with `conflict`, and changes nothing, unless it is legal.
 

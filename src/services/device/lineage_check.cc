@@ -1,0 +1,79 @@
+#include "services/device/lineage_check.h"
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+
+namespace rackpool::device {
+namespace {
+
+bool has_lost_replica(const DeviceReport& successor, const DeviceReport& report) {
+  return !RACKPOOL_MUTANT(accept_loss_of_own_replica) &&
+         std::ranges::any_of(successor.lost_replicas, [&](ReplicaId replica) {
+           return report.find_replica(replica) != nullptr ||
+                  report.find_saved_replica(replica) != nullptr;
+         });
+}
+
+bool has_all_responses(const RackView& view) {
+  RackView merged_view = view;
+  for (const DeviceReport& report : view.conflicting_reports) {
+    if (to_integer(report.device) < view.get_device_count())
+      merged_view.reports[to_integer(report.device)] = report;
+  }
+  return merged_view.has_all_reports();
+}
+
+}  // namespace
+
+bool may_succeed(const DeviceReport& successor, const DeviceReport& report) {
+  if (!report.has_map()) return true;
+  const bool is_descendant =
+      RACKPOOL_MUTANT(order_maps_by_version)
+          ? successor.map_version >= report.map_version
+          : successor.get_map_position().descends_from(report.get_map_position());
+  return is_descendant && !has_lost_replica(successor, report);
+}
+
+bool may_succeed(const ShardMap& successor, const DeviceReport& report) {
+  DeviceReport successor_report;
+  successor_report.set_map(successor);
+  return may_succeed(successor_report, report);
+}
+
+Status check_compatible(const DeviceReport& first, const DeviceReport& second) {
+  if (may_succeed(first, second) || may_succeed(second, first)) return {};
+  const bool has_loss = has_lost_replica(first, second) || has_lost_replica(second, first);
+  return make_error(
+      ErrorCode::conflict,
+      concatenate("device ", to_integer(first.device), " has ", describe_map(first),
+                  ", and device ", to_integer(second.device), " has ", describe_map(second),
+                  ", but ",
+                  has_loss ? "one map calls a replica of the other device lost"
+                           : "neither map descends from the other",
+                  ". Both keep their memory; run 'rackpool down' for the device whose memory is "
+                  "obsolete, and start it again"));
+}
+
+bool should_forget_map(const RackView& view) {
+  const DeviceReport& own_report = view.get_own_report();
+  if (!own_report.has_map() ||
+      std::ranges::any_of(view.reports, [](const std::optional<DeviceReport>& report) {
+        return report && report->has_replicas();
+      })) {
+    return false;
+  }
+  return std::ranges::any_of(view.conflicting_reports, [&](const DeviceReport& report) {
+    if (check_compatible(own_report, report)) return false;
+    if (report.has_adopted_map && report.has_replicas()) return true;
+    return !own_report.get_map_position().has_common_branch(report.get_map_position()) &&
+           has_all_responses(view) && (report.has_replicas() || report.device < view.own_device);
+  });
+}
+
+std::string describe_map(const DeviceReport& report) {
+  return concatenate("the map of pool ", std::hex, report.pool_id, ", branch ",
+                     report.get_map_position().get_branches().back().id);
+}
+
+}  // namespace rackpool::device

@@ -1,0 +1,27 @@
+// Decides which maps may replace a device's own, and which devices belong together. Adopting a map
+// deletes the replicas that it does not name, so these rules protect every saved value from a fork,
+// from another pool, and from a process that has declared a shard lost without its devices.
+#pragma once
+
+#include "services/device/failure_detector.h"
+
+namespace rackpool::device {
+
+// Whether the device of `report` may adopt `successor`: it has no map, or `successor` descends from
+// its map and calls none of its replicas lost. A replica that `successor` has excluded is no
+// obstacle.
+[[nodiscard]] bool may_succeed(const ShardMap& successor, const DeviceReport& report);
+[[nodiscard]] bool may_succeed(const DeviceReport& successor, const DeviceReport& report);
+
+// Fails with `conflict`, and names both maps, unless one device may adopt the other's map.
+[[nodiscard]] Status check_compatible(const DeviceReport& first, const DeviceReport& second);
+
+// Whether this device must give its map up, so that it can join the devices that contradict it.
+// That needs a side without any replica. A map that shares a branch with theirs may prove their
+// replicas old, so it yields only to a running pool.
+[[nodiscard]] bool should_forget_map(const RackView& view);
+
+// For example "the map of pool 1f3a, branch 77c0".
+[[nodiscard]] std::string describe_map(const DeviceReport& report);
+
+}  // namespace rackpool::device
