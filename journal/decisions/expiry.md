@@ -20,6 +20,8 @@ only within about 10 ms of its time.
 
 ## The time
 
+[The executor's clock](executor-clock.md) has since replaced the timekeeper.
+
 | Option | Verdict |
 |---|---|
 | The epoch | Ticks slow down under load and stop in a stall |

@@ -7,9 +7,13 @@ from pathlib import Path
 import pytest
 
 from rack_application import CODE_NAMES, Key
-from rack_driver import BUILD_DIRECTORY, EXIT_NOT_FOUND, EXIT_USAGE, IS_SANITIZED
+from rack_driver import (BUILD_DIRECTORY, EXIT_NOT_FOUND, EXIT_USAGE, IS_SANITIZED, RACKPOOL, Rack,
+                         needs_root, wait_until)
 
 MAX_LATENESS_S = 1
+
+preloads_library = pytest.mark.skipif(IS_SANITIZED,
+                                      reason="A sanitizer's runtime must be the first library")
 
 
 def get_time_to_live(rack, key, **options):
@@ -78,7 +82,49 @@ def test_import_keeps_the_instant_of_each_expiry(make_rack, tmp_path):
     assert get_time_to_live(target, "long") <= 3599
 
 
-@pytest.mark.skipif(IS_SANITIZED, reason="A sanitizer's runtime must be the first library")
+def make_host_program(path, *unshare_flags):
+    """Returns a `rackpool` with another host name, whose wall clock is a day ahead."""
+    [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    path.write_text(
+        f'#!/bin/sh\nexec unshare --uts {" ".join(unshare_flags)} sh -ec \'hostname other; '
+        f'exec env LD_PRELOAD={library} FAKETIME=+1d FAKETIME_DONT_FAKE_MONOTONIC=1 "$0" "$@"\' '
+        f'"{RACKPOOL}" "$@"\n')
+    path.chmod(0o755)
+    return path
+
+
+@needs_root
+@preloads_library
+@pytest.mark.parametrize(("transport", "devices"),
+                         [("file", None), ("tcp", None), ("tcp", 3)])
+def test_rack_whose_wall_clock_is_a_day_ahead_expires_nothing(make_rack, tmp_path, transport,
+                                                              devices):
+    rack = make_rack(1, "64MiB", transport=transport, devices=devices)
+    rack.put_value("key", b"value", ttl="1h")
+    rack.run_command("down", "--keep-pool")
+    Rack(rack.directory, make_host_program(tmp_path / "rackpool")).start_nodes(
+        1, "64MiB", transport=transport, devices=devices)
+    assert 3000 < get_time_to_live(rack, "key") <= 3600
+
+
+@needs_root
+@preloads_library
+def test_standby_with_other_clocks_continues_the_time(create_rack, tmp_path):
+    server, standby, node = create_rack(), create_rack(), create_rack()
+    standby.program = make_host_program(tmp_path / "rackpool", "--time", "--boottime=100000")
+    for rack in (server, standby):
+        rack.run_command("pool", "--detach", "--standby", pool_file=tmp_path / "memory", nodes=2,
+                         pool_size="64MiB")
+    node.run_command("node", "--detach", node=0, pool_file=tmp_path / "memory")
+    node.put_value("key", b"value", ttl="1h")
+    node.run_command("down")
+    server.run_command("down")
+    wait_until(lambda: "listening on mailboxes" in standby.read_log("pool-process"))
+    node.run_command("node", "--detach", node=0, pool_file=tmp_path / "memory")
+    assert 3000 < get_time_to_live(node, "key") <= 3600
+
+
+@preloads_library
 def test_node_whose_wall_clock_is_a_day_ahead_expires_nothing(make_rack, monkeypatch):
     rack = make_rack(1)
     rack.put_value("key", b"value", ttl="1h")

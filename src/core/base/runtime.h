@@ -52,6 +52,8 @@ class Runtime {
   // The same, but it includes suspensions, and processes with the same non-zero boot id share it.
   [[nodiscard]] virtual Duration get_uptime() { return get_time().time_since_epoch(); }
   [[nodiscard]] virtual std::uint64_t get_boot_id() { return 0; }
+  // It also differs between host names, since the clones of a virtual machine share a boot id.
+  [[nodiscard]] virtual std::uint64_t get_host_boot_id() { return get_boot_id(); }
   // The time since the Unix epoch. It may be wrong, and may jump.
   [[nodiscard]] virtual Duration get_wall_time() { return {}; }
   // The processor time of all threads of the process.

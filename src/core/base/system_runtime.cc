@@ -51,6 +51,15 @@ class SystemThread final : public Thread {
   std::jthread thread_;
 };
 
+// A time namespace shifts the uptime.
+std::uint64_t hash_boot_id(bool includes_host_name) {
+  std::ostringstream identity;
+  if (!(identity << std::ifstream("/proc/sys/kernel/random/boot_id").rdbuf())) return 0;
+  if (includes_host_name) identity << std::ifstream("/proc/sys/kernel/hostname").rdbuf();
+  identity << std::ifstream("/proc/self/timens_offsets").rdbuf();
+  return hash_text(identity.view(), 0);
+}
+
 class SystemRuntime final : public Runtime {
  public:
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
@@ -61,14 +70,8 @@ class SystemRuntime final : public Runtime {
     return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
   }
 
-  // A time namespace shifts the uptime, and the clones of a virtual machine share its boot id.
-  std::uint64_t get_boot_id() override {
-    std::ostringstream identity;
-    if (!(identity << std::ifstream("/proc/sys/kernel/random/boot_id").rdbuf())) return 0;
-    identity << std::ifstream("/proc/sys/kernel/hostname").rdbuf()
-             << std::ifstream("/proc/self/timens_offsets").rdbuf();
-    return hash_text(identity.view(), 0);
-  }
+  std::uint64_t get_boot_id() override { return hash_boot_id(/*includes_host_name=*/false); }
+  std::uint64_t get_host_boot_id() override { return hash_boot_id(/*includes_host_name=*/true); }
 
   Duration get_wall_time() override { return std::chrono::system_clock::now().time_since_epoch(); }
 

@@ -15,7 +15,7 @@ struct WordOperation {
     load,
     // On the node's own record only.
     store,
-    // On control words only.
+    // On control words only. See also `make_time_advance`.
     fetch_add,
     // On control words, words of index segments, and permission words. A permission changes only if
     // `expected` names no owner or this incarnation, or its owner's port allows a takeover, and
@@ -26,6 +26,9 @@ struct WordOperation {
     // not `expected`. A link may also skip it for no reason, such as where it splits the call.
     chained_compare_exchange,
   };
+  // The `expected` of a `fetch_add` that advances the time.
+  static constexpr std::uint64_t kTimeAdvanceTag = 0x656d69546c6f6f50;
+
   Kind kind = Kind::load;
   PoolOffset offset{};
   std::uint64_t operand = 0;
@@ -44,6 +47,9 @@ struct WordOperation {
   }
   [[nodiscard]] bool is_intact_load() const { return kind == Kind::load && checksum == 0; }
   [[nodiscard]] bool is_atomic() const { return kind >= Kind::fetch_add; }
+  [[nodiscard]] bool is_time_advance() const {
+    return kind == Kind::fetch_add && expected == kTimeAdvanceTag;
+  }
   // Returns the value that the operation leaves in a word that held `word`.
   [[nodiscard]] std::uint64_t apply_to(std::uint64_t word) const {
     if (kind == Kind::fetch_add) return word + operand;
@@ -51,6 +57,13 @@ struct WordOperation {
                                                                                        : word;
   }
 };
+
+// The executor stores the pool's current time in the control words at `line`, and returns it in
+// nanoseconds; see executor/executor_clock.h. One of release 0.3.0 adds 0 to a word that is 0.
+[[nodiscard]] inline WordOperation make_time_advance(PoolOffset line) {
+  return {WordOperation::Kind::fetch_add, line + (kLineBytes - kWordBytes), 0,
+          WordOperation::kTimeAdvanceTag};
+}
 
 // Whole lines: `offset` and the size of `bytes` are multiples of kLineBytes.
 struct LineRead {

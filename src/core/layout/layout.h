@@ -217,7 +217,7 @@ struct Layout {
   BucketArray load_locks;
   // One progress counter for each word of `load_locks`.
   PoolOffset load_progress;
-  // The line of core/membership/pool_clock.h.
+  // The TimeLine of core/fabric/executor/executor_clock.h.
   PoolOffset pool_time;
   // The two counters of core/node/expiry_job.h, which share a line.
   PoolOffset expiry_cursor;

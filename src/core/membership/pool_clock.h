@@ -1,116 +1,81 @@
-// The pool's time, which decides when values expire. See journal/decisions/expiry.md.
-//
-// One node, the timekeeper, publishes its uptime plus a fixed offset in a word of the pool. From
-// that word, every node derives a lower and an upper bound for its own offset to the pool's time.
+// A node's access to the pool's time, which decides when values expire. The executor measures it;
+// see core/fabric/executor/executor_clock.h.
 //
 // Invariants:
-// 1. The published time never falls.
-// 2. A new timekeeper continues from its lower bound, or from the same boot's offset. Only a node
-//    that has no close bounds uses its wall clock, to measure how long nobody has published.
-// 3. An expiry time is computed from the upper bound, and is reached by the lower bound.
+// 1. An expiry time is a result of the executor from within the call, plus the time to live.
+// 2. A value has expired only if a result of the executor has reached its expiry time.
+// 3. This node's uptime only decides when to ask, and converts times for display and for exports.
 #pragma once
 
 #include <atomic>
-#include <optional>
 
-#include "core/base/runtime.h"
+#include "core/base/monotonic_count.h"
 #include "core/membership/signal_board.h"
 
 namespace rackpool {
 
-// Thread-safe. Nothing is published before the pool's first `compute_expiry`.
+// Thread-safe. A request to the executor fails with `fenced` if the port is detached, and with
+// `unavailable` if that executor has no clock.
 class PoolClock {
  public:
   // It has been reached even in a pool that has no time yet.
   static constexpr ExpiryTime kPastTime{1};
 
-  PoolClock(Port& port, const Layout& layout, Runtime& runtime, SignalBoard& signals);
+  // Of the current time, unless an uptime has stopped since the latest request.
+  struct Bounds {
+    Duration lower;
+    Duration upper;
+  };
 
-  // Call it after a join. If the pool has a time, it returns once that is current, which takes
-  // `renew_deadline` / 2 if other nodes are attached and none of them publishes.
-  void synchronize();
-  // Publishes or observes the time once, and returns the delay until the next step.
-  [[nodiscard]] Duration run_step();
-  [[nodiscard]] bool is_timekeeper() const { return is_timekeeper_.load(); }
+  PoolClock(Port& port, const Layout& layout, Runtime& runtime, SignalBoard& signals)
+      : port_(port), layout_(layout), runtime_(runtime), signals_(signals) {}
 
-  // Waits like `synchronize` for a first upper bound. Returns nullopt if the port is detached.
-  [[nodiscard]] std::optional<ExpiryTime> compute_expiry(Duration time_to_live);
-  // Both bounds make no round trip. While they are unknown, they are the largest time.
-  [[nodiscard]] ExpiryTime get_upper_bound() const { return get_time(upper_offset_.load()); }
-  [[nodiscard]] ExpiryTime get_lower_bound() const { return get_time(lower_offset_.load()); }
-  // By the upper bound, or else by the lower one.
-  [[nodiscard]] Duration get_time_to_live(ExpiryTime expiry) const;
-  // Returns a time that the pool has reached. It takes a round trip unless `time` is known as one.
-  [[nodiscard]] ExpiryTime confirm_time(ExpiryTime time);
-  // Once it is true on this node, it stays true.
-  [[nodiscard]] bool has_expired(ExpiryTime expiry) {
-    return expiry != ExpiryTime::never &&
-           expiry <= std::max(confirmed_time_.load(), get_upper_bound()) &&
-           expiry <= confirm_time(expiry);
+  // These two take one request.
+  [[nodiscard]] Result<Duration> request_time();
+  [[nodiscard]] Result<ExpiryTime> compute_expiry(Duration time_to_live);
+
+  // These three take a request if the latest is older than kMaxSampleAge.
+  [[nodiscard]] Result<ExpiryTime> estimate_expiry(Duration time_to_live);
+  [[nodiscard]] Result<Bounds> estimate_time();
+  [[nodiscard]] Duration get_time_to_live(ExpiryTime expiry);
+  // It takes no request, so one must have succeeded.
+  [[nodiscard]] Bounds get_bounds() const;
+
+  // Returns a time that the pool has reached. It takes a request unless that changes nothing for
+  // the expiry times of `elements`.
+  template <typename Range, typename Projection>
+  [[nodiscard]] Result<ExpiryTime> confirm_expiries(const Range& elements, Projection get_expiry) {
+    const ExpiryTime upper_bound = get_upper_bound();
+    ExpiryTime time = ExpiryTime::never;
+    for (const auto& element : elements) {
+      if (get_expiry(element) <= upper_bound) time = std::max(time, get_expiry(element));
+    }
+    return confirm_time(time);
   }
+  // Once it is true on this node, it stays true. A failed request detaches the port.
+  [[nodiscard]] bool has_expired(ExpiryTime expiry);
 
  private:
-  static constexpr Duration kUnknownOffset = Duration::max();
+  // A stop of this node's uptime makes values late for at most this long after it.
+  static constexpr Duration kMaxSampleAge = std::chrono::milliseconds(500);
 
-  // The time word, the fields of Offsets, and their check.
-  using Words = std::array<std::uint64_t, 5>;
-  // The offsets from the timekeeper's clocks to the pool's time.
-  struct Offsets {
-    std::uint64_t boot_id;
-    Duration uptime_offset;
-    Duration wall_offset;
-
-    [[nodiscard]] std::uint64_t compute_check() const;
-  };
-  // The time word as of some instant between two uptimes.
-  struct Sample {
-    Words words;
-    Duration start_time;
-    Duration end_time;
-    // Unset if they are torn or damaged.
-    std::optional<Offsets> offsets;
-    // Set if the timekeeper's uptime is this node's.
-    std::optional<Duration> exact_offset;
-  };
-
-  [[nodiscard]] ExpiryTime get_time(Duration offset) const;
-  Sample load_sample();
-  // `serial` is the value of `sample_count_` before the sample was taken.
-  void apply_sample(const Sample& sample, std::uint64_t serial);
-  void narrow_bounds(const Sample& sample, Duration time);
-  // Returns the offset with which this node should become the timekeeper, if it should.
-  std::optional<Duration> plan_takeover(const Sample& sample);
-  void publish_time(std::uint64_t term);
-  // Runs steps until `is_done` or a detachment, and returns `is_done()`.
-  bool run_steps_until(const std::function<bool()>& is_done);
+  // It is the largest time if the latest request is older than kMaxSampleAge.
+  [[nodiscard]] ExpiryTime get_upper_bound() const;
+  // Returns a time that the pool has reached. It takes a request unless `time` is known as one.
+  [[nodiscard]] Result<ExpiryTime> confirm_time(ExpiryTime time);
+  // Also announces the value to the sweep.
+  [[nodiscard]] ExpiryTime add_time_to_live(Duration time, Duration time_to_live);
 
   Port& port_;
   const Layout& layout_;
   Runtime& runtime_;
   SignalBoard& signals_;
-  const std::uint64_t boot_id_;
 
-  // Written under `bounds_mutex_`.
-  std::atomic<Duration> lower_offset_{kUnknownOffset};
-  std::atomic<Duration> upper_offset_{kUnknownOffset};
-  std::atomic<ExpiryTime> confirmed_time_{kPastTime};
-  std::atomic<std::uint64_t> sample_count_{0};
-  std::atomic<Duration> sample_time_{};
-  std::atomic<bool> has_seen_change_{false};
-  Mutex bounds_mutex_;
-  std::uint64_t word_ = 0;
-  std::optional<Duration> change_time_;
-  // When the latest loads began that found `word_`, and the valid word before it.
-  std::optional<Duration> word_time_;
-  std::optional<Duration> previous_word_time_;
-
-  // Written under `step_mutex_`, which is held during round trips.
-  std::atomic<bool> is_timekeeper_{false};
-  Mutex step_mutex_;
-  // What the next publication expects in the pool.
-  Words expected_words_{};
-  Duration published_offset_{};
-
+  MonotonicCount confirmed_time_{to_integer(kPastTime)};
+  // From the uptime to the bounds, by any recent request. They are stored before the deadline.
+  std::atomic<Duration> lower_offset_{};
+  std::atomic<Duration> upper_offset_{};
+  std::atomic<Duration> sample_deadline_{};
   std::atomic<Duration> next_signal_time_{};
 };
 

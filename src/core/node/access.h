@@ -73,6 +73,7 @@ struct detail::Access {
                                                          bool has_expiry = false);
   // Both convert by this host's wall clock, and never to an earlier instant. A Unix time is in
   // milliseconds. The first keeps `never` as 0, and the second returns nullopt for a past time.
+  // `expiry` comes from a read of `session`.
   [[nodiscard]] static std::uint64_t convert_to_unix_time(Session& session, ExpiryTime expiry);
   [[nodiscard]] static Result<std::optional<ExpiryTime>> convert_to_expiry(Session& session,
                                                                            std::uint64_t unix_time);

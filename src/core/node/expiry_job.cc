@@ -49,10 +49,6 @@ ExpiryJob::~ExpiryJob() = default;
 Duration ExpiryJob::run_step() {
   Runtime& runtime = member_.runtime;
   member_.port.register_thread();
-  if (runtime.get_time() >= next_clock_time_) {
-    const Duration delay = member_.clock.run_step();
-    next_clock_time_ = runtime.get_time() + delay;
-  }
   if (!member_.port.confirm_round_trips()) return Worker::kUntilWoken;
   if (const TimePoint start = runtime.get_time(); start >= next_sweep_time_) {
     if (!(sweep_ && sweep_->scanner) && should_take_part(start)) take_part();
@@ -65,7 +61,7 @@ Duration ExpiryJob::run_step() {
       next_sweep_time_ = start + kPollInterval;
     }
   }
-  return std::min(next_clock_time_, next_sweep_time_) - runtime.get_time();
+  return next_sweep_time_ - runtime.get_time();
 }
 
 bool ExpiryJob::should_take_part(TimePoint now) {
@@ -74,15 +70,19 @@ bool ExpiryJob::should_take_part(TimePoint now) {
       std::exchange(signal_value_, value) != value || has_backlog_)
     active_time_ = now + kActiveDuration;
   if (has_backlog_) return true;
-  if (!member_.clock.is_timekeeper()) {
+  if (!member_.membership.is_ticker()) {
     const std::uint64_t count = member_.port.load_word(member_.layout.expiry_backlog_count);
     return std::exchange(backlog_count_, count) != count;
   }
   if (!pass_end_time_) return true;
+  // This also keeps the wall offset in the pool current.
+  const Result<Duration> time = member_.clock.request_time();
+  if (!time) return false;
   const Duration pause = now - *pass_end_time_;
   return pause >= kMaxPassPause ||
          (pause >= kMinPassPause &&
-          (pass_start_time_ < active_time_ || earliest_expiry_ <= member_.clock.get_lower_bound()));
+          (pass_start_time_ < active_time_ ||
+           to_integer(earliest_expiry_) <= static_cast<std::uint64_t>(*time / 1ms)));
 }
 
 // The cursor only spreads the work, so any value of it is valid.
@@ -110,10 +110,14 @@ bool ExpiryJob::sweep_values() {
     entries = scanner.read_entries();
   }
   if (!member_.port.confirm_round_trips()) return false;
-  const ExpiryTime time = member_.clock.confirm_time(ExpiryTime::never);
+  const auto get_expiry = [](const ScanEntry& entry) {
+    return remove_placeholder_bit(entry.info.expiry);
+  };
+  const ExpiryTime time =
+      member_.clock.confirm_expiries(entries, get_expiry).value_or(PoolClock::kPastTime);
   sweep.expired_keys.clear();
   for (const ScanEntry& entry : entries) {
-    const ExpiryTime expiry = remove_placeholder_bit(entry.info.expiry);
+    const ExpiryTime expiry = get_expiry(entry);
     if (expiry == ExpiryTime::never) continue;
     if (expiry <= time) {
       sweep.expired_keys.push_back(entry.key);

@@ -1,5 +1,5 @@
-// Keeps this node's bounds of the pool's time current, and erases the expired values that nobody
-// reads. The timekeeper scans the index for them, and the other nodes help while it finds many.
+// Erases the expired values that nobody reads. The node that advances the epoch scans the index for
+// them, and the other nodes help while it finds many.
 #pragma once
 
 #include <memory>
@@ -34,7 +34,6 @@ class ExpiryJob {
   Member& member_;
   // Set from the first part on.
   std::unique_ptr<Sweep> sweep_;
-  TimePoint next_clock_time_{};
   TimePoint next_sweep_time_{};
   bool has_backlog_ = false;
   std::uint64_t backlog_count_ = 0;

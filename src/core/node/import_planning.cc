@@ -7,6 +7,8 @@
 
 namespace rackpool::detail {
 
+using std::chrono::milliseconds;
+
 Result<PoolOptions> Access::get_pool_options(Node& node) {
   RACKPOOL_ASSIGN(session, node.open_session());
   return get_state(session).get_member().layout.get_options();
@@ -20,21 +22,22 @@ std::uint64_t Access::compute_block_bytes(Key key, std::size_t value_size, bool 
 std::uint64_t Access::convert_to_unix_time(Session& session, ExpiryTime expiry) {
   if (expiry == ExpiryTime::never) return 0;
   Member& member = get_state(session).get_member();
-  if (member.clock.get_lower_bound() > kMaxExpiry) std::ignore = member.clock.confirm_time(expiry);
-  const ExpiryTime now = std::min(member.clock.get_lower_bound(), expiry);
-  const auto wall_time =
-      std::chrono::ceil<std::chrono::milliseconds>(member.runtime.get_wall_time());
+  const Duration time = member.clock.estimate_time().value_or(member.clock.get_bounds()).lower;
+  const ExpiryTime now =
+      std::min(ExpiryTime{static_cast<std::uint64_t>(time / milliseconds(1))}, expiry);
+  const auto wall_time = std::chrono::ceil<milliseconds>(member.runtime.get_wall_time());
   return std::max<std::int64_t>(wall_time.count(), 1) + (to_integer(expiry) - to_integer(now));
 }
 
 Result<std::optional<ExpiryTime>> Access::convert_to_expiry(Session& session,
                                                             std::uint64_t unix_time) {
-  using std::chrono::milliseconds;
   if (unix_time == 0) return ExpiryTime::never;
-  const auto now = static_cast<std::uint64_t>(
-      get_state(session).get_member().runtime.get_wall_time() / milliseconds(1));
+  Member& member = get_state(session).get_member();
+  const auto now = static_cast<std::uint64_t>(member.runtime.get_wall_time() / milliseconds(1));
   if (unix_time <= now) return std::nullopt;
-  return session.compute_expiry(
+  member.port.register_thread();
+  // It depends on the wall clock anyway, so a request for each value would gain nothing.
+  return member.clock.estimate_expiry(
       milliseconds(std::min<std::uint64_t>(unix_time - now, Duration::max() / milliseconds(1))));
 }
 

@@ -192,11 +192,6 @@ Status NodeCore::join() {
     return make_error(ErrorCode::unavailable, "cannot create a thread: " + status.error().message);
   }
   boost.reset();
-  if (Status clock_status = catch_exceptions([&] { member->clock.synchronize(); }); !clock_status) {
-    member->stop();
-    detachment_reason_.store(nullptr);
-    return clock_status;
-  }
   member->report_event(NodeEvent::Kind::joined, predecessor_, {});
   const std::lock_guard lock(mutex_);
   member_ = std::move(member);

@@ -217,13 +217,13 @@ Result<ExpiryTime> Session::compute_expiry(Duration time_to_live) {
   }
   Member& member = state_->get_member();
   member.port.register_thread();
-  if (const std::optional<ExpiryTime> expiry = member.clock.compute_expiry(time_to_live))
-    return *expiry;
-  return member.make_fenced_error();
+  const SectionStack::PacedCall call(state_->get_sections());
+  return member.clock.compute_expiry(time_to_live);
 }
 
 Duration Session::get_time_to_live(ExpiryTime expiry) {
   if (state_->is_inherited()) return Duration::zero();
+  state_->get_member().port.register_thread();
   return state_->get_member().clock.get_time_to_live(expiry);
 }
 

@@ -35,12 +35,15 @@ class SessionScanner {
     if (std::ranges::all_of(
             entries, [](const ScanEntry& entry) { return entry.info.expiry == ExpiryTime::never; }))
       return entries;
+    const auto get_expiry = [](const ScanEntry& entry) {
+      return remove_placeholder_bit(entry.info.expiry);
+    };
+    RACKPOOL_ASSIGN(time, member_.clock.confirm_expiries(entries, get_expiry));
     entries_.clear();
     values_.clear();
     std::vector<Key> expired_keys;
     for (const ScanEntry& entry : entries) {
-      const ExpiryTime expiry = remove_placeholder_bit(entry.info.expiry);
-      if (member_.clock.has_expired(expiry)) {
+      if (get_expiry(entry) != ExpiryTime::never && get_expiry(entry) <= time) {
         expired_keys.push_back(entry.key);
       } else if (!is_placeholder(entry.info.expiry)) {
         entries_.push_back(entry);

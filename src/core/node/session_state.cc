@@ -157,14 +157,15 @@ Status SessionState::erase_expired_values(std::span<Lookup> lookups,
   const auto get_expiry = [](const Lookup& lookup) {
     return lookup.result ? remove_placeholder_bit(lookup.result->expiry) : ExpiryTime::never;
   };
-  const ExpiryTime upper_bound = member_->clock.get_upper_bound();
-  ExpiryTime time = ExpiryTime::never;
-  for (const Lookup& lookup : lookups) {
-    if (get_expiry(lookup) <= upper_bound) time = std::max(time, get_expiry(lookup));
+  const Result<ExpiryTime> time = member_->clock.confirm_expiries(lookups, get_expiry);
+  if (!time) {
+    RACKPOOL_TRY(end_lookups(lookups, /*is_complete=*/true));
+    clear_outputs(lookups);
+    for (Lookup& lookup : lookups) lookup.result = tl::unexpected(time.error());
+    return tl::unexpected(time.error());
   }
-  time = member_->clock.confirm_time(time);
   const auto has_expired = [&](const Lookup& lookup) {
-    return get_expiry(lookup) != ExpiryTime::never && get_expiry(lookup) <= time;
+    return get_expiry(lookup) != ExpiryTime::never && get_expiry(lookup) <= *time;
   };
   for (int count = 0; !is_read_only(); ++count) {
     std::vector<Key> keys;

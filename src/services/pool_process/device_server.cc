@@ -8,6 +8,7 @@
 #include "core/base/errors.h"
 #include "core/fabric/shard/wire.h"
 #include "core/fabric/transport/spin_policy.h"
+#include "core/pool/executor_clock_setup.h"
 #include "services/pool_process/device_connections.h"
 #include "services/pool_process/scratch_buffer.h"
 
@@ -106,8 +107,9 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
   }
 
   shard::ShardServer& start_shards(const ShardMap& map) override {
-    owned_shards_ = std::make_unique<shard::ShardServer>(options_.device, map,
-                                                         static_cast<DeviceTransport&>(*this));
+    owned_shards_ = std::make_unique<shard::ShardServer>(
+        options_.device, map, static_cast<DeviceTransport&>(*this),
+        create_executor_clock(get_system_runtime(), map.geometry));
     shards_.store(owned_shards_.get());
     if (options_.pipes != nullptr) options_.pipes->set_shards(*owned_shards_);
     return *owned_shards_;

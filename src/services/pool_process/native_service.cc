@@ -6,6 +6,7 @@
 #include "core/base/errors.h"
 #include "core/fabric/executor/kill_timer.h"
 #include "core/fabric/transport/native/mailbox_server.h"
+#include "core/pool/executor_clock_setup.h"
 #include "services/hosts/host_supervisor.h"
 #include "services/pool_process/executor_supervisor.h"
 
@@ -44,7 +45,7 @@ class NativeService {
       server->release_claim();
       server.reset();
       if (wait_for_successor()) return {};
-      Result<std::unique_ptr<MailboxServer>> restarted = MailboxServer::start(fabric_.get_host());
+      Result<std::unique_ptr<MailboxServer>> restarted = start_server(create_clock());
       if (has_error(restarted, ErrorCode::conflict)) return {};
       if (!restarted) return tl::unexpected(restarted.error());
       server = std::move(*restarted);
@@ -53,9 +54,18 @@ class NativeService {
   }
 
  private:
+  [[nodiscard]] ExecutorClock create_clock() const {
+    return create_executor_clock(fabric_.get_runtime(), fabric_.get_geometry());
+  }
+  [[nodiscard]] Result<std::unique_ptr<MailboxServer>> start_server(
+      const ExecutorClock& clock) const {
+    return MailboxServer::start_with_clock(fabric_.get_host(), clock);
+  }
+
   // Returns null after a stop signal.
   Result<std::unique_ptr<MailboxServer>> wait_for_claim(bool is_standby) {
-    Result<std::unique_ptr<MailboxServer>> server = MailboxServer::start(fabric_.get_host());
+    ExecutorClock clock = create_clock();
+    Result<std::unique_ptr<MailboxServer>> server = start_server(clock);
     if (!is_standby || !has_error(server, ErrorCode::conflict)) return server;
     std::cout << "listening on the host table, as a standby\n" << std::flush;
     // It has its own thread, because a flush or an unanswered request must not delay a takeover.
@@ -67,11 +77,13 @@ class NativeService {
     while (has_error(server, ErrorCode::conflict)) {
       RACKPOOL_TRY(fabric_.check_pool());
       table.store_standby_heartbeat();
+      clock.observe_line([this](PoolOffset offset) {
+        return fabric_.load_word(fabric_.get_layout().address_space + to_integer(offset));
+      });
       if (wait_for_stop_signal()) return nullptr;
       const std::vector<HostEntry> hosts = table.load_hosts();
       end_dead_claims(*fabric_.get_host(), table, hosts);
-      if (std::ranges::none_of(hosts, &HostEntry::has_claim))
-        server = MailboxServer::start(fabric_.get_host());
+      if (std::ranges::none_of(hosts, &HostEntry::has_claim)) server = start_server(clock);
     }
     return server;
   }

@@ -46,11 +46,14 @@ Result<std::unique_ptr<PoolService>> PoolService::open(const std::filesystem::pa
   self.has_session_.store(true);
   for (std::uint32_t id = 0; id < self.file_.get_geometry().port_count; ++id)
     self.executor_.detach(self.executor_.load_port(NodeId{id}).incarnation);
+  self.executor_.refresh_time();
   return service;
 }
 
 Status PoolService::persist() {
   storage_checker_.stop();
+  // After a reboot, the wall offset measures the downtime.
+  executor_.refresh_time();
   return session_->end();
 }
 

@@ -12,6 +12,7 @@
 #include "core/fabric/executor/direct_memory.h"
 #include "core/fabric/pool_file/pool_mapping.h"
 #include "core/fabric/pool_file/write_session.h"
+#include "core/pool/executor_clock_setup.h"
 
 namespace rackpool::tcp {
 
@@ -73,7 +74,8 @@ class PoolService {
   std::unique_ptr<PoolMapping> mapping_;
   std::unique_ptr<WriteSession> session_;
   std::atomic<bool> has_session_{false};
-  DirectExecutor executor_{mapping_->get_device()};
+  DirectExecutor executor_{mapping_->get_device(),
+                           create_executor_clock(get_system_runtime(), file_.get_geometry())};
   std::vector<PortLock> port_locks_;
   // Also held while a fault word changes.
   std::mutex attach_mutex_;

@@ -1,6 +1,7 @@
 #include "simulator/devices/device_network.h"
 
 #include "core/fabric/shard/wire.h"
+#include "core/pool/executor_clock_setup.h"
 #include "simulator/engine/simulated_pool.h"
 
 namespace rackpool::simulation {
@@ -94,9 +95,12 @@ DeviceNetwork::DeviceNetwork(Scheduler& scheduler, std::uint32_t device_count,
       random_(seed),
       observer_(observer),
       devices_(device_count) {
-  for (std::uint32_t id = 0; id < device_count; ++id)
+  Process& process = scheduler.create_process("network");
+  for (std::uint32_t id = 0; id < device_count; ++id) {
     devices_[id].transport = std::make_unique<Transport>(*this, DeviceId{id});
-  scheduler.start_task(scheduler.create_process("network"), "messages", [this] { run_actions(); });
+    devices_[id].runtime = std::make_unique<SimulatedRuntime>(scheduler, process, seed + id + 1);
+  }
+  scheduler.start_task(process, "messages", [this] { run_actions(); });
 }
 
 DeviceNetwork::~DeviceNetwork() = default;
@@ -160,7 +164,8 @@ DeviceNetwork::NodeConditions DeviceNetwork::find_conditions(const Connection& c
 
 void DeviceNetwork::start_device(DeviceId id, const ShardMap& map) {
   SimulatedDevice& device = get_device(id);
-  device.server = std::make_unique<shard::ShardServer>(id, map, *device.transport);
+  device.server = std::make_unique<shard::ShardServer>(
+      id, map, *device.transport, create_executor_clock(*device.runtime, map.geometry));
   device.is_silent = false;
   release_messages();
 }

@@ -8,6 +8,7 @@
 #include "core/fabric/shard/shard_server.h"
 #include "simulator/engine/random.h"
 #include "simulator/engine/recorder.h"
+#include "simulator/engine/simulated_runtime.h"
 
 namespace rackpool::simulation {
 
@@ -42,6 +43,8 @@ class DeviceNetwork {
     // Null while the process is dead.
     std::unique_ptr<shard::ShardServer> server;
     std::unique_ptr<shard::DeviceTransport> transport;
+    // The clocks of its host.
+    std::unique_ptr<SimulatedRuntime> runtime;
     bool is_paused = false;
     // While the process is dead: whether its machine is off, so that nothing refuses a connection.
     bool is_silent = false;

@@ -1,6 +1,7 @@
 #include "simulator/devices/replication_checker.h"
 
 #include "core/fabric/executor/exchange_chain.h"
+#include "core/pool/executor_clock_setup.h"
 #include "simulator/engine/hooks.h"
 
 namespace rackpool::simulation {
@@ -9,7 +10,12 @@ using shard::RequestType;
 
 ReplicationChecker::ReplicationChecker(Scheduler& scheduler, SimulatedPool& pool,
                                        Recorder& recorder, RootFinder find_root)
-    : scheduler_(scheduler), pool_(pool), recorder_(recorder), find_root_(std::move(find_root)) {
+    : scheduler_(scheduler),
+      pool_(pool),
+      recorder_(recorder),
+      find_root_(std::move(find_root)),
+      time_line_(create_executor_clock(pool.get_executor_runtime(), pool.get_geometry())
+                     .get_line_offset()) {
   pool.add_observer(*this);
 }
 
@@ -146,6 +152,7 @@ std::size_t ReplicationChecker::check_load(Incarnation issuer, PoolOffset offset
                                            std::uint64_t word, std::size_t first_position) {
   const Device& device = pool_.get_device();
   const Geometry& geometry = device.get_geometry();
+  if (is_in_time_line(offset)) return first_position;
   const bool is_permission =
       offset >= geometry.get_permission_offset({}) && offset < geometry.get_record_offset({});
   const bool is_level_word = device.find_segment(offset) && pool_.holds_words(offset);
@@ -175,7 +182,8 @@ void ReplicationChecker::check_replica(const ShardMap& map, ShardId shard,
   for (const PoolRange& range : map.list_ranges(shard)) {
     for (PoolOffset line = std::max(range.offset, first); line < range.offset + range.size;
          line = line + kLineBytes) {
-      if (std::memcmp(memory + to_integer(line), pool_.device_.get_address(line), kLineBytes) == 0)
+      if (is_in_time_line(line) ||
+          std::memcmp(memory + to_integer(line), pool_.device_.get_address(line), kLineBytes) == 0)
         continue;
       // A head zeroes segments that are free or have a single copy, and may then copy them.
       // BlockChecker receives the event, and reports a line that needs two copies.

@@ -58,6 +58,10 @@ class ReplicationChecker final : public PoolObserver, public RequestObserver {
   };
 
   [[nodiscard]] std::vector<PortWord> load_root_ports(DeviceId device) const;
+  // Each member has its own. ExpiryTest checks the time that they yield.
+  [[nodiscard]] bool is_in_time_line(PoolOffset offset) const {
+    return time_line_ && offset >= *time_line_ && offset - *time_line_ < kLineBytes;
+  }
   void apply_effect(const Effect& effect);
   void apply_port_change(const shard::Request& request, const PortWord& port);
 
@@ -65,6 +69,7 @@ class ReplicationChecker final : public PoolObserver, public RequestObserver {
   SimulatedPool& pool_;
   Recorder& recorder_;
   RootFinder find_root_;
+  std::optional<PoolOffset> time_line_;
   std::optional<Effect> current_;
   // Of the replica that is about to begin a term as its head.
   shard::RecordPosition inherited_position_;

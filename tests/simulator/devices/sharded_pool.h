@@ -30,6 +30,9 @@ class ShardedPool final : public PoolBackEnd {
   [[nodiscard]] bool is_mapped() const { return options_.is_mapped; }
   [[nodiscard]] const ShardMap& get_map() const { return map_; }
   [[nodiscard]] ReplicationChecker& get_checker() { return checker_; }
+  [[nodiscard]] SimulatedRuntime& get_runtime(DeviceId id) {
+    return *network_.get_device(id).runtime;
+  }
   // Whether every shard has two complete members, and every device runs with the stored map.
   [[nodiscard]] bool is_settled();
   // Whether the head, and the tail if any, of every shard serve the stored term.

@@ -9,6 +9,7 @@
 #include "core/fabric/link.h"
 #include "simulator/engine/random.h"
 #include "simulator/engine/recorder.h"
+#include "simulator/engine/simulated_runtime.h"
 
 namespace rackpool::simulation {
 
@@ -84,6 +85,10 @@ class SimulatedPool {
   // A hash of every change of the memory so far, with its time.
   [[nodiscard]] std::uint64_t get_history_hash() const { return history_hash_; }
 
+  // The executor's clocks. The second call leaves only what a restart of its process would.
+  [[nodiscard]] SimulatedRuntime& get_executor_runtime() { return executor_runtime_; }
+  void restart_executor_clock() { executor_.get_clock() = ExecutorClock(executor_runtime_); }
+
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount);
   // Writes back a random subset of the dirty lines of the crashed `process`.
   void release_links(const Process& process);
@@ -152,12 +157,13 @@ class SimulatedPool {
   Random random_;
   std::vector<std::uint64_t> memory_;
   Device device_;
-  DirectExecutor executor_{device_};
   LinkOptions options_;
   PoolBackEnd* back_end_ = nullptr;
   std::vector<PortConditions> ports_;
   std::vector<HostState> hosts_{ports_.size()};
   Process& host_process_ = scheduler_.create_process("hosts");
+  SimulatedRuntime executor_runtime_{scheduler_, host_process_, get_geometry().pool_id};
+  DirectExecutor executor_{device_, ExecutorClock(executor_runtime_)};
   std::vector<const Task*> wild_tasks_;
   std::optional<bool> is_landing_line_wild_;
   // Set while it repeats a shard's request. A denial then detaches the port in that shard only.

@@ -1,5 +1,7 @@
 #include "simulator/engine/simulated_runtime.h"
 
+#include "core/base/hash.h"
+
 namespace rackpool::simulation {
 namespace {
 
@@ -20,7 +22,11 @@ class SimulatedThread final : public Thread {
 }  // namespace
 
 SimulatedRuntime::SimulatedRuntime(Scheduler& scheduler, Process& process, std::uint64_t seed)
-    : scheduler_(scheduler), process_(process), random_(seed), virtual_base_(scheduler.get_time()) {
+    : scheduler_(scheduler),
+      process_(process),
+      random_(seed),
+      virtual_base_(scheduler.get_time()),
+      boot_id_(mix_bits(seed) | 1) {
   // A machine that has just booted has a clock near zero.
   if (random_.draw_percent(75)) clock_base_ += random_.draw_duration(std::chrono::hours(100'000));
 }

@@ -12,6 +12,7 @@ class SimulatedRuntime final : public Runtime {
   SimulatedRuntime(Scheduler& scheduler, Process& process, std::uint64_t seed);
 
   TimePoint get_time() override;
+  std::uint64_t get_boot_id() override { return boot_id_; }
   Duration get_wall_time() override { return wall_offset_ + scheduler_.get_time(); }
   std::uint64_t get_random() override { return random_.draw_bits(); }
   std::unique_ptr<Thread> start_thread(const char* name, ThreadPriority priority,
@@ -26,6 +27,12 @@ class SimulatedRuntime final : public Runtime {
   void set_clock_rate(std::int64_t percent);
   void advance_clock(Duration duration) { clock_base_ += duration; }
   void shift_wall_time(Duration duration) { wall_offset_ += duration; }
+  // Gives the host a new boot id and an unrelated uptime. No thread may be waiting.
+  void reboot_host() {
+    boot_id_ = random_.draw_bits() | 1;
+    clock_base_ = TimePoint(random_.draw_duration(std::chrono::hours(100'000)));
+    virtual_base_ = scheduler_.get_time();
+  }
 
  private:
   [[nodiscard]] Duration convert_timeout(Duration timeout) const;
@@ -37,6 +44,7 @@ class SimulatedRuntime final : public Runtime {
   TimePoint clock_base_;
   Duration virtual_base_;
   std::int64_t clock_percent_ = 100;
+  std::uint64_t boot_id_;
   Duration wall_offset_ = std::chrono::hours(500'000);
 };
 

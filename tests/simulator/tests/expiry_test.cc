@@ -1,219 +1,15 @@
-// Expiry in a rack whose nodes have unrelated uptimes, and whose wall clocks jump.
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+// Expiry with one executor, while wall clocks jump and uptimes stop.
+#include "simulator/tests/expiry_scenario.h"
 
-#include "core/node/access.h"
-#include "core/node/member.h"
-#include "simulator/campaign.h"
-#include "simulator/rack/rack.h"
-#include "simulator/run.h"
-
-namespace rackpool::simulation {
+namespace rackpool::simulation::expiry {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr std::uint32_t kNodeCount = 3;
-constexpr Duration kMaxLateness = 1s;
-constexpr Duration kMaxCallDuration = 1ms;
-constexpr std::string_view kRenewedValue = "renewed value";
-
-// Writes each key once, and checks every read against the virtual time.
-class ExpiryScenario {
- public:
-  explicit ExpiryScenario(World& world) : world_(world), rack_(world, [](Rack&, NodeProcess&) {}) {}
-
-  void start_node(std::uint32_t id, Duration wall_error = {}) {
-    rack_.start_node(NodeId{id});
-    get_process(id).runtime.set_clock_rate(100);
-    get_process(id).runtime.shift_wall_time(wall_error);
-  }
-  void crash_node(std::uint32_t id) { rack_.crash_node(NodeId{id}); }
-  void start_all_nodes() {
-    for (std::uint32_t id = 0; id < kNodeCount; ++id) start_node(id);
-    for (std::uint32_t id = 0; id < kNodeCount; ++id) wait_for_join(id);
-  }
-  void wait_for_join(std::uint32_t id) {
-    while (get_process(id).node == nullptr) world_.scheduler.sleep_for(1ms);
-  }
-  NodeProcess& get_process(std::uint32_t id) { return rack_.get_process(NodeId{id}); }
-
-  std::uint32_t find_timekeeper() {
-    for (std::uint32_t id = 0;; id = (id + 1) % kNodeCount) {
-      bool is_timekeeper = false;
-      rack_.run_on_node(NodeId{id}, [&](Node& node) {
-        const auto member = detail::Access::get_member(node);
-        is_timekeeper = member && member->clock.is_timekeeper();
-      });
-      if (is_timekeeper) return id;
-      world_.scheduler.sleep_for(1ms);
-    }
-  }
-
-  void put_value(std::uint32_t id, Duration time_to_live) {
-    run_in_session(id, [&](Session& session) {
-      Value value{.name = std::to_string(values_.size()), .min_time = get_time() + time_to_live};
-      const ExpiryTime expiry = session.compute_expiry(time_to_live).value();
-      require_condition(session.put({"tenant", value.name}, {}, kAbsent, expiry).has_value(),
-                        "a put failed");
-      value.max_time = get_time() + time_to_live + kMaxLateness;
-      values_.push_back(value);
-    });
-  }
-
-  // Reads the values by a random one of the calls that can tell whether a key exists.
-  void check_values(std::uint32_t id) {
-    run_in_session(id, [&](Session& session) {
-      for (Value& value : values_) {
-        const Duration start_time = get_time();
-        if (start_time > value.max_time + 1s && value.was_absent) continue;
-        const bool is_present = has_value(session, {"tenant", value.name});
-        require_condition(is_present || get_time() >= value.min_time, "a value expired early");
-        require_condition(!is_present || start_time <= value.max_time, "a value expired late");
-        require_condition(!is_present || !value.was_absent, "an expired value returned");
-        value.was_absent = !is_present;
-      }
-    });
-  }
-
-  // Writes and reads on random running nodes.
-  void run_load(Duration duration) {
-    for (const Duration end_time = get_time() + duration; get_time() < end_time;) {
-      put_value(world_.random.draw_between(0, kNodeCount - 1),
-                1ms + world_.random.draw_duration(world_.random.draw_percent(50) ? 100ms : 2500ms));
-      for (int count = 0; count < 4; ++count) {
-        check_values(world_.random.draw_between(0, kNodeCount - 1));
-        world_.scheduler.sleep_for(world_.random.draw_duration(40ms));
-      }
-    }
-  }
-
-  // The writer pauses in a conditional put until the value has expired, and resumes during a scan.
-  // If that put succeeds, the key has existed throughout.
-  void renew_beside_scan(std::uint32_t writer_id, std::uint32_t scanner_id) {
-    constexpr Key kKey{"tenant", "renewed"};
-    Scheduler& scheduler = world_.scheduler;
-    Version version;
-    run_in_session(writer_id, [&](Session& session) {
-      version = session.put(kKey, {}, {}, session.compute_expiry(20ms).value()).value();
-    });
-    bool was_renewed = false;
-    NodeProcess& writer = get_process(writer_id);
-    const Task& writer_task = scheduler.start_task(writer.process, "writer", [&] {
-      Session session = writer.node->open_session().value();
-      was_renewed = session.put(kKey, to_bytes(kRenewedValue), version).has_value();
-    });
-    scheduler.sleep_for(world_.random.draw_duration(kMaxCallDuration));
-    writer.process.is_paused = true;
-    scheduler.sleep_for(100ms);
-    bool was_visited = false;
-    NodeProcess& scanner = get_process(scanner_id);
-    const Task& scanner_task = scheduler.start_task(scanner.process, "scanner", [&] {
-      Session session = scanner.node->open_session().value();
-      was_visited = is_visited(session, kKey, {.reads_values = world_.random.draw_percent(50)});
-    });
-    scheduler.sleep_for(world_.random.draw_duration(kMaxCallDuration));
-    scheduler.resume_process(writer.process);
-    scheduler.join_task(writer_task);
-    scheduler.join_task(scanner_task);
-    require_condition(!was_renewed || was_visited, "a scan missed a key that was renewed in time");
-  }
-
-  void require_condition(bool holds, const char* message) {
-    if (!holds) world_.recorder.report_violation("scenario", message);
-  }
-  [[nodiscard]] bool is_value_absent(std::size_t index) const { return values_[index].was_absent; }
-
- private:
-  struct Value {
-    std::string name;
-    Duration min_time;
-    Duration max_time{};
-    bool was_absent = false;
-  };
-
-  [[nodiscard]] Duration get_time() const { return world_.scheduler.get_time(); }
-
-  void run_in_session(std::uint32_t id, const std::function<void(Session&)>& body) {
-    rack_.run_on_node(NodeId{id}, [&](Node& node) {
-      Session session = node.open_session().value();
-      body(session);
-    });
-  }
-
-  bool is_visited(Session& session, Key key, const ScanOptions& options = {}) {
-    bool was_visited = false;
-    const Status status = session.scan(options, [&](const ScanEntry& entry) {
-      was_visited |= entry.key.name == key.name;
-      const bool has_bytes = options.reads_values && entry.info.size != 0;
-      require_condition(std::ranges::equal(entry.value, to_bytes(has_bytes ? kRenewedValue : "")),
-                        "a scan returned wrong bytes");
-      return true;
-    });
-    require_condition(status.has_value(), "a scan failed");
-    return was_visited;
-  }
-
-  bool has_value(Session& session, Key key) {
-    const int call_index = world_.random.draw_between(0, 15);
-    if (call_index == 0) return is_visited(session, key);
-    std::array<Lookup, 2> lookups{{{key}, {{"tenant", "absent"}}}};
-    const Status status = call_index < 4   ? session.erase(key, Version{1, 1})
-                          : call_index < 8 ? session.get_batch(lookups).and_then([&] {
-                              return lookups[0].result.map([](const ValueInfo&) {});
-                            })
-                                           : session.get(key, {}).map([](const ValueInfo&) {});
-    const bool is_present = status || has_error(status, ErrorCode::conflict);
-    require_condition(is_present || has_error(status, ErrorCode::not_found), "a read failed");
-    return is_present;
-  }
-
-  World& world_;
-  Rack rack_;
-  std::vector<Value> values_;
-};
-
-using Script = std::function<void(World&, ExpiryScenario&)>;
-
-std::vector<FailedCase> run_seeds(const Script& script) {
-  constexpr std::uint64_t kSeedCount = 8;
-  const auto run_seed = [&](std::uint64_t seed) {
-    const Configuration configuration{.seed = seed,
-                                      .pool = {.pool_bytes = 64 * 16384,
-                                               .node_count = kNodeCount,
-                                               .index_capacity = 256,
-                                               .segment_bytes = 16384,
-                                               .renew_deadline = 1s,
-                                               .tick_interval = 20ms},
-                                      .cache_bytes = 16384,
-                                      .links = {.is_remote = seed % 2 == 0},
-                                      .schedule = {.round_trip = 100us}};
-    const auto run_scenario = [&](World& world) {
-      ExpiryScenario scenario(world);
-      scenario.start_all_nodes();
-      script(world, scenario);
-    };
-    return run_script(configuration, nullptr, run_scenario).violation;
-  };
-  return run_campaign({kSeedCount}, run_seed).failures;
-}
-
-void expect_no_violation(const Script& script) {
-  for (const FailedCase& failure : run_seeds(script))
-    ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
-}
-
-Duration draw_clock_error(World& world) {
-  const Duration error = world.random.draw_percent(50) ? Duration(1h) : Duration(300ms);
-  return world.random.draw_percent(70) ? error : -error;
-}
-
-TEST(ExpiryTest, JumpsOfTheTimekeepersWallClockChangeNothing) {
+TEST(ExpiryTest, JumpsOfWallClocksChangeNothing) {
   expect_no_violation([](World& world, ExpiryScenario& scenario) {
     for (int count = 0; count < 3; ++count) {
       scenario.run_load(1s);
-      scenario.get_process(scenario.find_timekeeper())
-          .runtime.shift_wall_time(draw_clock_error(world));
+      scenario.get_process(scenario.find_ticker()).runtime.shift_wall_time(draw_clock_error(world));
+      world.pool.get_executor_runtime().shift_wall_time(draw_clock_error(world));
     }
     scenario.run_load(4s);
   });
@@ -223,7 +19,7 @@ TEST(ExpiryTest, NodesWithWrongWallClocksJoinAndTakeOver) {
   expect_no_violation([](World& world, ExpiryScenario& scenario) {
     for (int count = 0; count < 6; ++count) {
       scenario.run_load(1s);
-      const std::uint32_t id = scenario.find_timekeeper();
+      const std::uint32_t id = scenario.find_ticker();
       scenario.crash_node(id);
       scenario.run_load(1s);
       scenario.start_node(id, draw_clock_error(world));
@@ -233,18 +29,17 @@ TEST(ExpiryTest, NodesWithWrongWallClocksJoinAndTakeOver) {
   });
 }
 
-// The uptime of a paused virtual machine stops. The pause is too short for a takeover.
-TEST(ExpiryTest, ANodeJoinsWhileTheTimekeepersUptimeIsStopped) {
+TEST(ExpiryTest, ANodeJoinsWhileTheTickersUptimeIsStopped) {
   expect_no_violation([](World& world, ExpiryScenario& scenario) {
     scenario.put_value(0, 1h);
-    const std::uint32_t timekeeper_id = scenario.find_timekeeper();
-    const std::uint32_t joiner_id = (timekeeper_id + 1) % kNodeCount;
+    const std::uint32_t ticker_id = scenario.find_ticker();
+    const std::uint32_t joiner_id = (ticker_id + 1) % kNodeCount;
     scenario.crash_node(joiner_id);
     world.scheduler.sleep_for(2s);
-    scenario.get_process(timekeeper_id).runtime.set_clock_rate(0);
+    scenario.get_process(ticker_id).runtime.set_clock_rate(0);
     scenario.start_node(joiner_id);
     world.scheduler.sleep_for(300ms);
-    scenario.get_process(timekeeper_id).runtime.set_clock_rate(100);
+    scenario.get_process(ticker_id).runtime.set_clock_rate(100);
     world.scheduler.sleep_for(1s);
     scenario.require_condition(scenario.get_process(joiner_id).node != nullptr,
                                "the join has not returned 1 s after the uptime resumed");
@@ -256,43 +51,138 @@ TEST(ExpiryTest, ANodeJoinsWhileTheTimekeepersUptimeIsStopped) {
   });
 }
 
-// A known issue, so the last assertion is expected to fail: the other nodes keep the lower bounds
-// that they measured before the uptime stopped.
-TEST(ExpiryTest, NoValueExpiresEarlyAfterTheTimekeepersUptimeStopped) {
-  const std::vector<FailedCase> failures = run_seeds([](World& world, ExpiryScenario& scenario) {
+// The put follows the stop at once, or after every estimate has been renewed.
+TEST(ExpiryTest, NoValueExpiresEarlyAfterANodesUptimeStopped) {
+  const auto script = [](World& world, ExpiryScenario& scenario) {
+    for (const Duration delay : {0s, 1s}) {
+      for (std::uint32_t id = 0; id < kNodeCount; ++id) {
+        scenario.put_value(id, 1h);
+        stop_uptime(world, scenario.get_process(id).runtime, 300ms);
+        world.scheduler.sleep_for(delay);
+        scenario.put_value(id, 500ms);
+        world.scheduler.sleep_for(400ms);
+        scenario.check_all_nodes();
+      }
+    }
+    scenario.run_load(2s);
+  };
+  expect_early_expiry_only_with_mutant(script, {.mutant = "compute_expiry_from_estimate"});
+}
+
+TEST(ExpiryTest, NoValueExpiresEarlyAfterTheExecutorsUptimeStopped) {
+  const auto script = [](World& world, ExpiryScenario& scenario) {
     scenario.put_value(0, 1h);
-    const std::uint32_t timekeeper_id = scenario.find_timekeeper();
-    world.scheduler.sleep_for(1s);
-    scenario.get_process(timekeeper_id).runtime.set_clock_rate(0);
-    world.scheduler.sleep_for(300ms);
-    scenario.get_process(timekeeper_id).runtime.set_clock_rate(100);
-    world.scheduler.sleep_for(1s);
-    scenario.put_value(timekeeper_id, 500ms);
-    world.scheduler.sleep_for(400ms);
-    for (std::uint32_t id = 0; id < kNodeCount; ++id) scenario.check_values(id);
-  });
-  for (const FailedCase& failure : failures)
-    EXPECT_TRUE(failure.violation.message.ends_with("a value expired early"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(failures.empty()), "failures.empty()");
+    for (std::uint32_t id = 0; id < kNodeCount; ++id) {
+      world.scheduler.sleep_for(1s);
+      scenario.check_all_nodes();
+      stop_uptime(world, world.pool.get_executor_runtime(), 300ms);
+      scenario.put_value(id, 200ms);
+      scenario.check_all_nodes();
+    }
+    scenario.run_load(2s);
+  };
+  expect_early_expiry_only_with_mutant(script, {.mutant = "expire_by_estimate"});
+}
+
+TEST(ExpiryTest, RestartsOfTheExecutorIgnoreEveryWallClock) {
+  const auto script = [](World& world, ExpiryScenario& scenario) {
+    for (int count = 0; count < 3; ++count) {
+      scenario.put_value(0, 4s);
+      scenario.crash_all_nodes();
+      world.scheduler.sleep_for(1500ms);
+      world.pool.get_executor_runtime().shift_wall_time(draw_clock_error(world));
+      world.pool.restart_executor_clock();
+      for (std::uint32_t id = 0; id < kNodeCount; ++id)
+        scenario.start_node(id, draw_clock_error(world));
+      for (std::uint32_t id = 0; id < kNodeCount; ++id) scenario.wait_for_join(id);
+      scenario.run_load(1s);
+    }
+    scenario.run_load(4s);
+  };
+  expect_early_expiry_only_with_mutant(script, {.mutant = "ignore_recorded_uptime"});
+}
+
+TEST(ExpiryTest, JoinsOnSlowLinksDelayNoExpiry) {
+  const auto script = [](World& world, ExpiryScenario& scenario) {
+    const auto set_delays = [&](Duration delay) {
+      for (std::uint32_t id = 0; id < kNodeCount; ++id) {
+        world.deadlines.begin_impairment(NodeId{id});
+        scenario.require_condition(
+            world.pool.inject_fault(NodeId{id}, LinkFault::delay, delay).has_value(),
+            "a delay was refused");
+      }
+    };
+    const Duration end_time = world.scheduler.get_time() + 120s + kMaxLateness;
+    scenario.put_value(0, 120s);
+    for (int count = 0; count < 30; ++count) {
+      set_delays(60ms);
+      const std::uint32_t id = scenario.find_ticker();
+      scenario.crash_node(id);
+      world.scheduler.sleep_for(2s);
+      scenario.start_node(id);
+      scenario.wait_for_join(id);
+    }
+    set_delays({});
+    world.scheduler.sleep_for(std::max(end_time - world.scheduler.get_time(), Duration(1s)));
+    scenario.run_load(100ms);
+  };
+  expect_no_violation(script, {.seed_count = 2});
+}
+
+// As during a rolling upgrade from 0.3.0.
+TEST(ExpiryTest, NoCallGuessesTheTimeOfAnExecutorWithoutAClock) {
+  expect_no_violation(
+      [](World&, ExpiryScenario& scenario) {
+        scenario.run_in_session(0, [&](Session& session) {
+          constexpr Key kKey{"tenant", "key"};
+          scenario.require_condition(
+              has_error(session.compute_expiry(1h), ErrorCode::unavailable) &&
+                  session.put(kKey, {}, {}, ExpiryTime{2}).has_value() &&
+                  has_error(session.get(kKey, {}), ErrorCode::unavailable),
+              "a call guessed the time");
+        });
+      },
+      {.seed_count = 2, .mutant = "execute_without_clock"});
 }
 
 TEST(ExpiryTest, TheDowntimeOfAllNodesCountsOnce) {
   expect_no_violation([](World& world, ExpiryScenario& scenario) {
     scenario.put_value(0, 65s);
     scenario.run_load(1s);
-    for (std::uint32_t id = 0; id < kNodeCount; ++id) scenario.crash_node(id);
+    scenario.crash_all_nodes();
     world.scheduler.sleep_for(60s);
+    if (world.random.draw_percent(50)) {
+      world.pool.get_executor_runtime().reboot_host();
+      world.pool.restart_executor_clock();
+    }
     scenario.start_all_nodes();
     scenario.run_load(6s);
     scenario.require_condition(scenario.is_value_absent(0), "the first value has not expired");
   });
 }
 
+// A restore by 0.3.0 left the line like this. No value is written afterwards.
+TEST(ExpiryTest, AZeroedTimeLineResumesFromTheWallClock) {
+  expect_no_violation([](World& world, ExpiryScenario& scenario) {
+    scenario.put_value(0, 10s);
+    scenario.crash_all_nodes();
+    std::fill_n(world.pool.get_device().get_address(world.layout.pool_time), kLineBytes,
+                std::byte{});
+    world.pool.restart_executor_clock();
+    scenario.start_all_nodes();
+    for (int count = 0; count < 120; ++count) {
+      scenario.check_all_nodes();
+      world.scheduler.sleep_for(100ms);
+    }
+    scenario.require_condition(scenario.is_value_absent(0), "the value has not expired");
+  });
+}
+
 TEST(ExpiryTest, AScanVisitsAKeyThatIsRenewedAsItExpires) {
   expect_no_violation([](World&, ExpiryScenario& scenario) {
-    // The pool's time must advance while the writer is paused.
+    // The scanner also sweeps, while the writer is paused.
     scenario.put_value(0, 1h);
-    const std::uint32_t scanner_id = scenario.find_timekeeper();
+    const std::uint32_t scanner_id = scenario.find_ticker();
     for (int count = 0; count < 100; ++count)
       scenario.renew_beside_scan((scanner_id + 1) % kNodeCount, scanner_id);
   });
@@ -317,4 +207,4 @@ TEST(ExpiryTest, ADamagedTimeWordExpiresNothingEarly) {
 }
 
 }  // namespace
-}  // namespace rackpool::simulation
+}  // namespace rackpool::simulation::expiry

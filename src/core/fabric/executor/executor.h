@@ -5,9 +5,11 @@
 
 #include <concepts>
 #include <cstring>
+#include <mutex>
 
 #include "core/base/errors.h"
 #include "core/fabric/device.h"
+#include "core/fabric/executor/executor_clock.h"
 #include "core/fabric/executor/written_lines.h"
 #include "core/fabric/link_faults.h"
 #include "core/fabric/port_line.h"
@@ -25,7 +27,7 @@ concept ExecutorMemory = requires(Memory memory, PoolOffset offset, LineWrite wr
   memory.add_barrier();
 };
 
-// As thread-safe as `Memory`. No call blocks.
+// As thread-safe as `Memory`. No call blocks, but those that advance the time take turns.
 //
 // `issuer` is the incarnation that issues an operation, or Incarnation::none for an inspection
 // link, which only reads. If it is not attached, reads return all-ones and writes are dropped. An
@@ -34,12 +36,16 @@ template <ExecutorMemory Memory>
 class Executor {
  public:
   // `device` must outlive the executor.
-  explicit Executor(const Device& device)
+  Executor(const Device& device, const ExecutorClock& clock)
       : device_(device),
         memory_(device),
-        written_lines_(device.get_geometry(), requires { Memory::kHasOneThread; }) {}
+        written_lines_(
+            device.get_geometry(), requires { Memory::kHasOneThread; }),
+        clock_(clock) {}
 
   [[nodiscard]] Memory& get_memory() { return memory_; }
+  // For an owner with one thread.
+  [[nodiscard]] ExecutorClock& get_clock() { return clock_; }
   [[nodiscard]] WrittenLines& get_written_lines() { return written_lines_; }
   [[nodiscard]] PortWord load_port(NodeId node_id) {
     return PortWord::decode(memory_.peek_word(Geometry::get_port_offset(node_id)));
@@ -59,11 +65,22 @@ class Executor {
     if (RACKPOOL_MUTANT(serve_revoked_port)) may_execute = true;
     if (!may_execute) return;
     if (!is_allowed(issuer, operation)) return detach(issuer);
-    const std::uint64_t previous = memory_.update_word(
-        operation.offset, [&](std::uint64_t word) { return operation.apply_to(word); });
+    const std::uint64_t previous =
+        operation.is_time_advance() && !RACKPOOL_RARE_PATH(execute_without_clock)
+            ? advance_time(PoolOffset{to_integer(operation.offset) / kLineBytes * kLineBytes})
+            : memory_.update_word(operation.offset,
+                                  [&](std::uint64_t word) { return operation.apply_to(word); });
     if (previous == operation.expected && device_.is_permission_change(operation))
       handle_permission_change(issuer, operation);
     if (is_attached(issuer)) operation.result = previous;
+  }
+
+  // Advances the time without a request, if the clock has a line and the pool has a time. No other
+  // call may overlap.
+  void refresh_time() {
+    const std::optional<PoolOffset> offset = clock_.get_line_offset();
+    if (offset && (clock_.is_running() || load_time_line(*offset) != TimeLine{}))
+      advance_time(*offset);
   }
 
   void write_lines(Incarnation issuer, const LineWrite& write) {
@@ -165,6 +182,19 @@ class Executor {
   }
 
  private:
+  [[nodiscard]] TimeLine load_time_line(PoolOffset offset) {
+    return TimeLine::load_words(offset,
+                                [this](PoolOffset word) { return memory_.peek_word(word); });
+  }
+  // A line needs no redo log, and is visible before any result.
+  std::uint64_t advance_time(PoolOffset offset) {
+    const std::scoped_lock lock(clock_mutex_);
+    const TimeLine& line =
+        clock_.advance_time(clock_.is_running() ? TimeLine{} : load_time_line(offset));
+    memory_.store_lines({offset, line.get_bytes()});
+    return static_cast<std::uint64_t>(line.time.count());
+  }
+
   [[nodiscard]] bool is_index_word(PoolOffset offset) {
     const std::optional<SegmentId> segment = device_.find_segment(offset);
     return segment && Permission::decode(
@@ -257,6 +287,8 @@ class Executor {
   const Device& device_;
   Memory memory_;
   WrittenLines written_lines_;
+  std::mutex clock_mutex_;
+  ExecutorClock clock_;
 };
 
 }  // namespace rackpool

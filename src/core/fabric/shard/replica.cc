@@ -23,13 +23,14 @@ std::size_t write_response(ResponseBuffer& buffer, Bytes response) {
 }
 
 Replica::Replica(const ShardMap& map, DeviceTransport& transport, ShardId shard, ReplicaId id,
-                 ReplicaOrigin origin, std::unique_ptr<ReplicaMemory> memory)
+                 ReplicaOrigin origin, std::unique_ptr<ReplicaMemory> memory,
+                 const ExecutorClock& clock)
     : shard_(shard),
       id_(id),
       pool_id_(map.geometry.pool_id),
       transport_(transport),
       memory_(std::move(memory)),
-      state_(map, shard, *memory_),
+      state_(map, shard, *memory_, clock),
       has_contents_(origin != ReplicaOrigin::empty),
       request_ticks_(shard == kRootShard ? kMaxNodeCount : 0) {
   // The results of their requests are gone, and the latest may be incomplete.
@@ -215,6 +216,7 @@ void Replica::handle_tick() {
   if (!memory_->is_intact()) end_replica();
   memory_->handle_tick();
   if (head_term_.load() != 0) ++tick_count_;
+  if (term_ != 0 && has_contents_ && !has_ended_) state_.refresh_local_time();
   if (stream_) stream_->handle_tick();
   state_.get_segments().release_next_segment();
   if (RACKPOOL_MUTANT(publish_term_after_serving)) publish_term(/*is_tick=*/true);

@@ -18,7 +18,7 @@ class Replica {
   // Only the geometry and the ranges of `map` are used. It and `transport` must outlive the
   // replica.
   Replica(const ShardMap& map, DeviceTransport& transport, ShardId shard, ReplicaId id,
-          ReplicaOrigin origin, std::unique_ptr<ReplicaMemory> memory);
+          ReplicaOrigin origin, std::unique_ptr<ReplicaMemory> memory, const ExecutorClock& clock);
 
   // See ShardServer for these five.
   [[nodiscard]] std::optional<std::size_t> handle_request(const Request& request,

@@ -9,10 +9,12 @@ bool ReplicaMemory::is_intact() const { return publisher.has_initial_reset_count
 
 class ShardServer::Implementation {
  public:
-  Implementation(DeviceId device, const ShardMap& map, DeviceTransport& transport)
+  Implementation(DeviceId device, const ShardMap& map, DeviceTransport& transport,
+                 const ExecutorClock& clock)
       : device(device),
         first_map(map),
         transport(transport),
+        clock(clock),
         slots_(map.get_shard_count()),
         map_(std::make_shared<ShardMap>(map)) {}
 
@@ -74,6 +76,7 @@ class ShardServer::Implementation {
   const DeviceId device;
   const ShardMap first_map;
   DeviceTransport& transport;
+  const ExecutorClock clock;
   // Held while the map or the set of replicas changes.
   std::mutex control_mutex;
   std::atomic<bool> has_node_request{false};
@@ -92,8 +95,9 @@ class ShardServer::Implementation {
   std::shared_ptr<const ShardMap> map_;
 };
 
-ShardServer::ShardServer(DeviceId device, const ShardMap& map, DeviceTransport& transport)
-    : implementation_(std::make_unique<Implementation>(device, map, transport)) {}
+ShardServer::ShardServer(DeviceId device, const ShardMap& map, DeviceTransport& transport,
+                         const ExecutorClock& clock)
+    : implementation_(std::make_unique<Implementation>(device, map, transport, clock)) {}
 
 ShardServer::~ShardServer() = default;
 
@@ -165,7 +169,7 @@ Status ShardServer::add_replica(ShardId shard, ReplicaId id, ReplicaOrigin origi
     if (head.device == self.device) id = head.replica;
   }
   auto replica = std::make_shared<Replica>(self.first_map, self.transport, shard, id, origin,
-                                           std::move(memory));
+                                           std::move(memory), self.clock);
   // Before it adopts a chain, so that it receives the first acknowledgements.
   self.replace_replica(shard, replica);
   if (!replica->adopt_chain(self.get_map()->get_chain(shard))) self.replace_replica(shard, nullptr);

@@ -1,4 +1,4 @@
-// One device's replicas, as a state machine without threads, clocks or I/O. Event loops pass it
+// One device's replicas, as a state machine without threads, timers or I/O. Event loops pass it
 // messages, and a controller passes it memory and maps.
 //
 // A controller does the following, where "commit" is a compare-and-swap of the stored map:
@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "core/base/runtime.h"
+#include "core/fabric/executor/executor_clock.h"
 #include "core/fabric/shard/messages.h"
 #include "core/fabric/shard/term_word.h"
 
@@ -114,8 +115,10 @@ class ShardServer {
  public:
   static constexpr Duration kTickInterval = std::chrono::milliseconds(10);
 
-  // `map` is any stored map of the pool. `transport` must outlive the server.
-  ShardServer(DeviceId device, const ShardMap& map, DeviceTransport& transport);
+  // `map` is any stored map of the pool. `transport` must outlive the server. Each replica gets
+  // a copy of `clock`, and follows the pool's time only if that has a line.
+  ShardServer(DeviceId device, const ShardMap& map, DeviceTransport& transport,
+              const ExecutorClock& clock = ExecutorClock(get_system_runtime()));
   ~ShardServer();
 
   // For event loops.

@@ -85,11 +85,13 @@ std::vector<std::byte> make_failure_response(const Error& error) {
   return response;
 }
 
-ShardState::ShardState(const ShardMap& map, ShardId shard, ReplicaMemory& memory)
+ShardState::ShardState(const ShardMap& map, ShardId shard, ReplicaMemory& memory,
+                       const ExecutorClock& clock)
     : map_(map),
       shard_(shard),
       device_(memory.get_address(), map.geometry),
       segments_(map, shard, device_, memory),
+      executor_(device_, clock),
       results_(map.geometry.port_count) {
   executor_.get_memory().set_segments(segments_);
 }
@@ -380,8 +382,16 @@ bool ShardState::add_copy_part() {
         get_record().add_item(ItemKind::result, {}, get_value_bytes(key), body);
     }
   }
+  // The copied line may be much older than its arrival.
+  if (shard_ == kRootShard && !RACKPOOL_MUTANT(copy_without_time)) executor_.refresh_time();
   get_record().add_item(ItemKind::end_of_copy, {}, {});
   return false;
+}
+
+void ShardState::refresh_local_time() {
+  if (shard_ != kRootShard) return;
+  get_record().begin_record(/*is_sent=*/false, 0);
+  executor_.refresh_time();
 }
 
 bool ShardState::apply_items(Bytes items, bool& has_end_of_copy) {
@@ -399,6 +409,12 @@ bool ShardState::apply_items(Bytes items, bool& has_end_of_copy) {
     if (item.kind == ItemKind::word && item.size == kWordBytes && device_.is_word(item.offset)) {
       device_.get_word(item.offset)
           .store(contents.read_value<std::uint64_t>(), std::memory_order_release);
+    } else if (ExecutorClock& clock = executor_.get_clock();
+               item.kind == ItemKind::lines && item.size == kLineBytes &&
+               item.offset == clock.get_line_offset() &&
+               !(RACKPOOL_MUTANT(keep_tail_offset) && clock.is_running())) {
+      memory.store_lines(
+          {item.offset, clock.adopt_line(contents.read_value<TimeLine>()).get_bytes()});
     } else if (item.kind == ItemKind::lines && device_.is_line_range(item.offset, item.size)) {
       memory.store_lines({item.offset, contents.get_rest()});
     } else if (item.kind == ItemKind::result) {

@@ -49,7 +49,7 @@ using SilenceMeter = std::function<Duration(NodeId)>;
 class ShardState {
  public:
   // Only the geometry and the ranges of `map` are used. It and `memory` must outlive the state.
-  ShardState(const ShardMap& map, ShardId shard, ReplicaMemory& memory);
+  ShardState(const ShardMap& map, ShardId shard, ReplicaMemory& memory, const ExecutorClock& clock);
 
   // Writes the response to `output`, which has `request.response_bytes`, and returns its size.
   [[nodiscard]] std::size_t serve_read(const Request& request, MutableBytes output) const;
@@ -67,6 +67,10 @@ class ShardState {
   void begin_copy();
   // Returns false after it has added the last part. Changes may happen between two parts.
   [[nodiscard]] bool add_copy_part();
+
+  // The time line is the only part of the memory in which the members differ: each has its own
+  // host's offsets, from which it continues as the head or after a restart. This adds no record.
+  void refresh_local_time();
 
   // For a tail. Returns false if `items` are malformed.
   [[nodiscard]] bool apply_items(Bytes items, bool& has_end_of_copy);
@@ -106,7 +110,7 @@ class ShardState {
   ShardId shard_;
   Device device_;
   SegmentMemory segments_;
-  Executor<RecordingMemory> executor_{device_};
+  Executor<RecordingMemory> executor_;
   ResultTable results_;
   CopyPosition copy_;
 };

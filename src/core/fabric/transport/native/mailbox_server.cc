@@ -12,7 +12,7 @@ constexpr Duration kQuarantineCheckInterval = 50ms;
 }  // namespace
 
 MailboxServer::MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
-                             const ServerClaim& claim)
+                             const ServerClaim& claim, const ExecutorClock& clock)
     : fabric_(std::move(fabric)),
       mapping_(std::move(mapping)),
       claim_(claim),
@@ -23,15 +23,17 @@ MailboxServer::MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_p
                    [this](Incarnation incarnation) {
                      return fabric_->is_unmapped({.word = PortWord{incarnation}.encode()});
                    },
-               .record_progress = [this] { return mapping_->record_progress(); }}),
+               .record_progress = [this] { return mapping_->record_progress(); },
+               .clock = clock}),
       host_monitor_(fabric_->get_runtime()) {}
 
-Result<std::unique_ptr<MailboxServer>> MailboxServer::start(const std::shared_ptr<Host>& host) {
+Result<std::unique_ptr<MailboxServer>> MailboxServer::start_with_clock(
+    const std::shared_ptr<Host>& host, const ExecutorClock& clock) {
   RACKPOOL_ASSIGN(fabric, NativeFabric::open(host));
   RACKPOOL_ASSIGN(mapping, host->map_pool_for_server());
   RACKPOOL_ASSIGN(claim, ServerClaim::acquire(*host, fabric->get_host_table()));
   std::unique_ptr<MailboxServer> server(
-      new MailboxServer(std::move(fabric), std::move(mapping), claim));
+      new MailboxServer(std::move(fabric), std::move(mapping), claim, clock));
   MailboxServer& self = *server;
   self.server_.start_serving();
   self.host_monitor_.start("pool-host", ThreadPriority::recovery, [&self] {

@@ -12,7 +12,12 @@ class MailboxServer {
   // Serves the pool on a thread of its own until it is destroyed. Fails with `conflict` if another
   // pool process may still be running.
   [[nodiscard]] static Result<std::unique_ptr<MailboxServer>> start(
-      const std::shared_ptr<Host>& host);
+      const std::shared_ptr<Host>& host) {
+    return start_with_clock(host, ExecutorClock(host->get_runtime()));
+  }
+  // A standby's `clock` has observed the time line.
+  [[nodiscard]] static Result<std::unique_ptr<MailboxServer>> start_with_clock(
+      const std::shared_ptr<Host>& host, const ExecutorClock& clock);
 
   // Fails with `corrupt` once the pool's file was truncated or overwritten, and with `fenced` once
   // an operator has declared this process dead.
@@ -29,7 +34,7 @@ class MailboxServer {
 
  private:
   MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
-                const ServerClaim& claim);
+                const ServerClaim& claim, const ExecutorClock& clock);
 
   std::shared_ptr<NativeFabric> fabric_;
   std::unique_ptr<Mapping> mapping_;

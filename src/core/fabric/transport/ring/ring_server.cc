@@ -27,6 +27,7 @@ constexpr auto kSpinDuration = 100us;
 // It then sleeps between its polls, or on one host until a node wakes it.
 constexpr Duration kMaxPollInterval = 200us;
 constexpr Duration kDoorbellTimeout = 100ms;
+constexpr Duration kTimeRefreshInterval = 100ms;
 // A real-time thread that never sleeps would starve the kernel threads of its core. A yield
 // delays every waiting node by about 70 us, and this many rounds take about 8 ms.
 constexpr std::uint64_t kRoundsPerYield = 4096;
@@ -43,6 +44,8 @@ RingServer::RingServer(RingServerOptions options)
       spin_policy_(kSpinDuration, /*should_yield=*/false) {
   for (std::size_t index = 0; index < rings_.size(); ++index) reset_ring(RingId::from_index(index));
   recover_state();
+  executor_.get_clock().observe_line(
+      [this](PoolOffset offset) { return executor_.get_memory().peek_word(offset); });
 }
 
 void RingServer::start_serving() {
@@ -146,6 +149,10 @@ Duration RingServer::serve_by_polling() {
   const Duration idle_duration = now - idle_start_.value_or(now);
   idle_start_ = now - idle_duration;
   has_slept_ = idle_duration >= kSpinDuration;
+  if (has_slept_ && now >= next_time_refresh_) {
+    next_time_refresh_ = now + kTimeRefreshInterval;
+    executor_.refresh_time();
+  }
   // Makes every copy of the pool file stale, also while no node is attached.
   if (has_slept_) commit_progress();
   return has_slept_ ? std::min(idle_duration / 16, kMaxPollInterval) : Duration::zero();

@@ -22,6 +22,8 @@ struct RingServerOptions {
   std::function<bool()> record_progress;
   // Called on the serving thread, after a round that has detached or revoked a port.
   std::function<void()> on_port_ended = [] {};
+  // If it has a line, a polling server advances the time by itself, for its standby.
+  ExecutorClock clock{runtime};
 };
 
 class RingServer {
@@ -126,7 +128,7 @@ class RingServer {
   RingLayout layout_{options_.geometry};
   MemoryModel model_{options_.geometry};
   Device device_{options_.file_memory + layout_.address_space, options_.geometry};
-  Executor<Round> executor_{device_};
+  Executor<Round> executor_{device_, options_.clock};
   RedoLog log_{options_.file_memory, layout_, model_};
   Doorbells doorbells_{options_.file_memory, layout_};
   RingPoller poller_{options_.geometry.port_count, model_.is_coherent() ? &doorbells_ : nullptr};
@@ -155,6 +157,7 @@ class RingServer {
   // For polling: set while no request has arrived since then.
   std::optional<TimePoint> idle_start_;
   bool has_slept_ = true;
+  TimePoint next_time_refresh_{};
   std::atomic<std::uint64_t> published_poll_count_{0};
   std::atomic<bool> is_pool_stale_{false};
   Worker thread_{options_.runtime};

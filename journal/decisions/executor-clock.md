@@ -1,0 +1,61 @@
+# One clock, in the executor
+
+It replaces the timekeeper of [expiry.md](expiry.md). Expiry is still an erase.
+
+## Problem
+
+Nodes elected a timekeeper, and each derived bounds of the pool's time from its own uptime. Six bugs came from that:
+[a wrong wall clock](../bugs/wrong-wall-clock-expired-values.md), [a lost election](../bugs/lost-takeover-expired-early.md),
+[takeovers that lost time](../bugs/takeovers-delayed-expiry.md) and [a stopped uptime](../bugs/stopped-uptime-expired-early.md) among them.
+The last shows that no repair of the bounds suffices: a host cannot detect its own pause without a message, so any expiry time from a local
+clock can be too low.
+
+## Design
+
+- One operation stores the executor's uptime plus its offset in the time line, and returns it. `compute_expiry` executes it, and a value has
+  expired only once a result has reached its time. A node's uptime only decides when to ask.
+- The line records the host's boot id and both offsets. A successor of the same boot keeps the uptime offset. After a reboot, the wall clock
+  measures the downtime.
+- On several devices, each operation and the end of each copy send the line. The tail replaces the offsets with its own host's, so a failover
+  and a restart are the same case, and no host compares its wall clock with another's. Every member rewrites its line on each tick.
+- A native standby polls the line, and takes its offset from the latest change. An idle server changes the line every 100 ms.
+
+`models/pool_time.pml` checks the head and the tail with uptimes that stop at any tick.
+
+## Late is forced
+
+A tail receives a time that is 300 ms below its own estimate. Either the record was delayed, or the head's uptime stopped and the head has given
+that time to a writer. The tail sees the same bytes at the same instants in both cases. If it keeps its estimate and then becomes the head, the
+writer's value expires 300 ms early in the second case; the model's `KEEP_HIGHEST_OFFSET` is that trace. If it follows, all values are 300 ms
+late in the first. So a change of the head to another host loses the delay of the last record, and 1,000 changes with a latency of 100 µs stay
+below 1 s (`TimeFailoverTest`). Hosts with the same boot id and host name share the offset and lose nothing.
+
+The same holds for one executor whose uptime stops: no message tells it how long, unless it trusts a node's clock, which may itself be wrong. Values
+are then late by the stop. A reader whose own uptime stops asks again within 500 ms of running time.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| The operation | A new kind | A ring's command has three bits for it, all in use. A new layout needs a pool format, a migration and a stop of the rack |
+| | **A `fetch_add` of 0 with a tag in its unused field** | Chosen. An executor of 0.3.0 returns 0, which is no time. The line keeps its first five words, so no format or protocol changes |
+| The line in a ring's round | Logged words | A redo after a failover changes the line long after its time, and the standby loses the whole outage |
+| | **An unlogged line, as for a payload** | Chosen. It is visible before the log |
+| A tail's offset | In memory only | If both members restart and the tail is chosen, it has the head's record, and uses the wall clock within one boot |
+| | **In its own copy of the line** | Chosen. The members differ in that line, which the simulator's comparison skips |
+| The host's identity | With the host name, as in 0.3.0 | A new container on the same machine looks like a reboot |
+| | Without | The clones of a virtual machine share a boot id, but not an uptime |
+| | **Both** | The line's own successor accepts either. A tail or a standby needs the host name too |
+| A node's estimate | Renewed in the background | 10,000 replicated changes a second at 1,000 nodes |
+| | **Renewed by the first read after 500 ms** | Chosen. A join no longer waits for the time |
+
+A `file` pool's executor outlasts a rolling upgrade of its nodes. Those nodes compute the time from the line and their own clocks, which are the
+executor's. Behind any other executor of 0.3.0, calls that need the time fail with `unavailable`. A node of 0.3.0 keeps its own bugs until it is upgraded.
+
+## Remains
+
+A native pool that moves to a host which was no standby has only the two wall clocks, as after a reboot.
+
+## Cost
+
+Each `compute_expiry` is one request, which is replicated on several devices.
