@@ -35,7 +35,7 @@ class IndexedImages:
         self.cluster, self.registry = cluster, cluster.registry
         self.keys = create_key_pair(cluster.directory)
         self.settings = self.keys.format_settings(self.registry.host)
-        self.layer = DATA_LAYER
+        self.select_layer(DATA_LAYER)
         self.registry.users[PUSHING_USER] = "builder-password"
         cluster.permissions[PUSHING_USER] = ["app", "private", "bob"]
 
@@ -69,13 +69,16 @@ class IndexedImages:
                                 "manifests": [referrer]})
         self.registry.push_image(f"{repository}:{forged.digest.replace(':', '-')}",
                                  Image(referrers.encode(), OCI_INDEX))
-        self.layer = FORGED_LAYER
+        self.select_layer(FORGED_LAYER)
         return self.registry.push_image(repository, forged)
 
+    def select_layer(self, layer):
+        """Sets the layer that the two methods below apply to."""
+        self.layer, self.blob_path = layer, self.registry.get_blob_path(layer.digest)
+
     def hide_layer(self):
-        self.registry.get_blob_path(self.layer.digest).unlink()
+        self.blob_path.unlink()
 
     def restore_layer(self):
-        path = self.registry.get_blob_path(self.layer.digest)
-        path.with_name("new").write_bytes(self.layer.blob)
-        path.with_name("new").replace(path)
+        self.blob_path.with_name("new").write_bytes(self.layer.blob)
+        self.blob_path.with_name("new").replace(self.blob_path)

@@ -10,15 +10,16 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 
-from container_fixtures import list_layer_mounts, start_shell
+from container_fixtures import evict_pages, list_layer_mounts, start_shell
 from containerd_driver import VERSIONS
 from containerd_fixtures import (  # noqa: F401
-    BASE_LAYER, SLEEP, expect_rpc_error, pull_as, restart_node_and_reconnect, start_cluster)
+    BASE_LAYER, SLEEP, USERS, expect_rpc_error, pull_as, restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, build_layer
 from lazy_start_fixtures import (DATA_LAYER, HASH_OTHER, HASH_PACKED, OTHER_OUTPUT, PACKED_OUTPUT,
                                  IndexedImages, get_index_count)
-from node_records import list_image_records
+from node_records import list_image_records, read_database_bytes
 from rack_driver import needs_root, wait_until
+from registry_fixtures import encode_auth
 
 pytestmark = needs_root
 for_each_version = pytest.mark.parametrize("version", VERSIONS)
@@ -212,6 +213,42 @@ def test_writable_layer_on_a_confirmed_tree_outlasts_the_rack(cluster, images):
     assert containerd.run_ctr(*start) == "start\n"
     restart_rack(cluster, images, containerd)
     assert containerd.run_ctr(*start) == "start\nstart\n"
+
+
+def test_removal_deletes_the_secret_of_a_confirmed_tree(cluster, images):
+    reference, containerd = images.push_image("private"), cluster.start_containerd(0, version="2")
+    images.hide_layer()
+    image_id = pull_as(containerd, "alice", reference)
+    containerd.run_container(containerd.run_pod("team-alice"), image_id, HASH_PACKED)
+    images.restore_layer()
+    wait_until(lambda: get_index_count(cluster.rack, "confirmed") == 1, TIMEOUT_S)
+    public_image = build_image([BASE_LAYER, DATA_LAYER], {"Env": ["A=b"]})
+    containerd.pull_image(cluster.registry.push_image("app", public_image), True, "team-alice")
+    secret = encode_auth("alice", USERS["alice"]).encode()
+    assert secret in read_database_bytes(cluster.rack)
+    containerd.remove_pods()
+    containerd.remove_image(reference)
+    wait_until(lambda: secret not in read_database_bytes(cluster.rack), 45)
+
+
+def test_evicted_page_is_read_although_the_verdict_cannot_be_recorded(cluster):
+    images = IndexedImages(cluster)
+    rack = cluster.start_rack('[images]\nretry_timeout = "20s"\n' + images.settings, nodes=2,
+                              pool_size="32MiB")
+    reference = images.push_image("app")
+    # The registry answers 500 for a cyclic link. Status 404 would make the node write a denial.
+    images.hide_layer()
+    images.blob_path.symlink_to(images.blob_path.name)
+    container = start_shell(rack, reference, f"read line; {' '.join(HASH_OTHER)}")
+    files = list(rack.directory.glob("nodes/0/images/records.db*"))
+    subprocess.run(["chattr", "+i", *files], check=True)
+    try:
+        images.restore_layer()
+        wait_until(lambda: "filled and verified" in rack.read_log(0), TIMEOUT_S)
+        evict_pages(rack, keeps_values=False)
+        assert container.communicate(b"\n", TIMEOUT_S)[0].decode() == OTHER_OUTPUT
+    finally:
+        subprocess.run(["chattr", "-i", *files], check=True)
 
 
 def test_image_volume_waits_for_the_verification(cluster, images):

@@ -13,6 +13,7 @@ from containerd_fixtures import (  # noqa: F401
     SLEEP, build_data_image, expect_rpc_error, hash_data, pull_as, start_cluster)
 from image_builder import build_image, build_index
 from node_records import read_database_bytes
+from ports import reserve_port
 from rack_driver import wait_until
 from registry_fixtures import encode_auth
 
@@ -212,6 +213,33 @@ def test_tag_names_no_digest_that_a_cut_off_node_has_seen_replaced(start_rack, r
     rack.inject_fault("heal", 1)
     wait_until(lambda: rack.get_metrics(1)["rackpool_node_degraded"] == 0)
     assert [try_pull(rack, tag, node=node) for node in (1, 0)] == [int(has_moved)] * 2
+
+
+def test_failed_pull_leaves_the_tag_at_its_last_digest(start_rack, registry):
+    rack = start_rack("outage_uses_last_tag = true\n")
+    tag, digest = registry.push_image("app", "1", [{"file": b"1"}])
+    rack.run_command("pull", tag)
+    registry.push_image("app", "1", [{"file": b"2"}])
+    registry.paths_by_digest[build_image([{"file": b"2"}]).layers[0].digest].write_bytes(b"")
+    assert try_pull(rack, tag) != 0
+    registry.status = 503
+    assert rack.run_command("pull", tag).stdout.decode() == f"{tag} {digest.partition('@')[2]}\n"
+
+
+@pytest.mark.parametrize("status", [401, 404])
+def test_refusal_of_the_supplying_mirror_ends_the_grace(start_rack, registry, status):
+    digest = registry.push_image("app", "1", [{"file": b""}])[1]
+    with reserve_port("127.0.0.1") as closed_port:
+        host = f"127.0.0.1:{closed_port.getsockname()[1]}"
+        rack = start_rack(f'[registry.hosts."{host}"]\nmirrors = ["http://{registry.host}"]\n')
+        digest = digest.replace(registry.host, host)
+        rack.run_command("pull", digest)
+        registry.status = 503
+        assert try_pull(rack, digest, node=1) == 0
+        registry.status = status
+        assert try_pull(rack, digest) != 0
+        registry.status = 503
+        assert try_pull(rack, digest, node=1) != 0
 
 
 @pytest.mark.parametrize("period_s", [0, 1])

@@ -141,6 +141,7 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
   if (has_error(loaded, ErrorCode::access_denied))
     grants_.record_denial(request.tenant, request.reference.repository);
   RACKPOOL_TRY(loaded);
+  resolution->write_grants(*resolved);
 
   Image image = get_checked(std::move(*loaded));
   image.reference = request.reference;

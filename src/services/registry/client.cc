@@ -1,6 +1,7 @@
 #include "services/registry/client.h"
 
 #include "core/base/errors.h"
+#include "core/base/hash.h"
 #include "core/base/parallel.h"
 #include "core/base/runtime.h"
 #include "services/registry/endpoint_client.h"
@@ -52,6 +53,10 @@ bool is_registry_denial(const Endpoint& endpoint, const Failure& failure) {
           (failure.error.code == ErrorCode::not_found && failure.status >= 400));
 }
 
+std::uint64_t hash_endpoint(const Endpoint& endpoint) {
+  return hash_text(endpoint.credentials_host, 0);
+}
+
 void record_answer(const Endpoint& endpoint, const Failure& failure,
                    const RepositoryRequest& request) {
   if (request.selection) request.selection->is_denied |= is_registry_denial(endpoint, failure);
@@ -64,6 +69,9 @@ void record_answer(const Endpoint& endpoint, const Failure& failure,
   answers.has_retryable_failure |= failure.scope == Scope::attempt || failure.is_port_80_retryable;
   answers.is_denied |= is_registry && failure.error.code == ErrorCode::access_denied;
   answers.is_missing |= is_registry && is_missing;
+  if (!endpoint.is_mirror) return;
+  answers.is_denied_by_mirror |= failure.error.code == ErrorCode::access_denied;
+  if (is_missing) answers.missing_mirror_hashes.insert(hash_endpoint(endpoint));
 }
 
 // Adds `document` to `image.documents`, or empties those for good.
@@ -168,6 +176,8 @@ struct Client::State {
       if (!result && request.download.simplify_request(result.error().status))
         result = endpoint_client.attempt_request(endpoint, request);
       if (!result) record_answer(endpoint, result.error(), request);
+      if (result && request.answers && request.answers->supplier_hash == 0)
+        request.answers->supplier_hash = hash_endpoint(endpoint);
       const bool has_progressed = request.download.get_delivered_bytes() > delivered_bytes;
       const bool is_stalled =
           !result &&

@@ -46,6 +46,12 @@ struct RegistryAnswers {
   // The answers of the registry itself, which a mirror's outage hides in the call's result.
   bool is_denied = false;
   bool is_missing = false;
+  // Whether a mirror has answered 401 or 403.
+  bool is_denied_by_mirror = false;
+  // Hashes of the addresses of the mirrors that have answered 404, and of the endpoint that has
+  // served the first document.
+  std::set<std::uint64_t> missing_mirror_hashes;
+  std::uint64_t supplier_hash = 0;
 };
 
 // Keeps the manifests and configurations that one repository has served. A document with `is_root`

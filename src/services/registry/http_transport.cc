@@ -17,6 +17,7 @@ namespace {
 
 using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
+constexpr const char* kHashedDirectory = "/etc/ssl/certs";
 constexpr std::size_t kMaxIdleHandleCount = 32;
 constexpr long kReceiveBufferBytes = 256 << 10;
 constexpr std::size_t kMaxHeaderBytes = 256 << 10;
@@ -192,7 +193,7 @@ void set_blob_option(CURL* handle, CURLoption option, const std::string& text) {
 
 void set_tls_options(CURL* handle, const TlsSettings& tls) {
   curl_easy_setopt(handle, CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
-  const char* const directory = tls.uses_hashed_directory ? "/etc/ssl/certs" : nullptr;
+  const char* const directory = tls.uses_hashed_directory ? kHashedDirectory : nullptr;
   // The hashed directory is searched on demand. The equivalent bundle would be parsed in full for
   // each handle (journal/decisions/registry-client.md).
   curl_easy_setopt(handle, CURLOPT_CAINFO, static_cast<char*>(nullptr));
@@ -252,6 +253,28 @@ void set_callbacks(Exchange& exchange) {
   curl_easy_setopt(exchange.handle, CURLOPT_OPENSOCKETDATA, &exchange);
 }
 
+// Whether the server has refused the client's certificate, or its lack of one. libcurl has no code
+// for a received TLS alert, but quotes OpenSSL's description of it.
+bool is_certificate_alert(CURLcode code, const std::string& message) {
+  constexpr std::array kAlerts{"alert bad certificate", "alert unsupported certificate",
+                               "alert certificate ",    "alert unknown ca",
+                               "alert access denied",   "alert handshake failure"};
+  return (code == CURLE_RECV_ERROR || code == CURLE_SSL_CONNECT_ERROR) &&
+         std::ranges::any_of(
+             kAlerts, [&](const char* alert) { return message.find(alert) != std::string::npos; });
+}
+
+// A handle keeps its connection, its TLS sessions and the authorities that it has loaded. So it is
+// reused only while the hashed directory is unchanged.
+std::string make_handle_key(const HttpRequest& request, const TlsSettings& tls) {
+  std::string key = concatenate(request.url.get_origin(), " ", static_cast<int>(request.max_scope));
+  if (!tls.uses_hashed_directory) return key;
+  std::error_code error;
+  return concatenate(
+      key, " ",
+      std::filesystem::last_write_time(kHashedDirectory, error).time_since_epoch().count());
+}
+
 HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& message) {
   if (code == CURLE_OK && !exchange.has_begun) begin_response(exchange);
   const auto fail = [&](TransportFailure failure, std::string cause) {
@@ -275,6 +298,7 @@ HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& 
   long tunnel_status = 0;
   curl_easy_getinfo(exchange.handle, CURLINFO_HTTP_CONNECTCODE, &tunnel_status);
   if (tunnel_status >= 300) return fail(TransportFailure::unreachable, message);
+  if (is_certificate_alert(code, message)) return fail(TransportFailure::certificate, message);
   switch (code) {
     case CURLE_ABORTED_BY_CALLBACK:
       return fail(TransportFailure::stalled,
@@ -307,7 +331,7 @@ bool has_header_name(std::string_view header, std::string_view lowercase_name) {
 
 HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const TlsSettings& tls,
                                            BodyReader& reader, const std::stop_token& stop_token) {
-  std::string key = concatenate(request.url.get_origin(), " ", static_cast<int>(request.max_scope));
+  std::string key = make_handle_key(request, tls);
   Handle handle = acquire_handle(key);
   const std::string proxy = find_proxy(request.url);
   Exchange exchange{handle.get(), request, reader, stop_token, options_, !proxy.empty()};

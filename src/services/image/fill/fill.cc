@@ -197,8 +197,10 @@ void Fill::run_fill() {
                  record_->tenant, fmt::join(phase_durations_, ", "));
   }
   // After an error, the store's maintenance repeats it.
-  std::ignore = resolve_records();
+  if (resolve_records() || verdict_ != Verdict::confirmed) release_fetcher();
+}
 
+void Fill::release_fetcher() {
   stop_source_.request_stop();
   std::unique_lock lock(mutex_);
   // Their destructors wait for the threads, which take the mutex.
@@ -433,6 +435,8 @@ Status Fill::resolve_records() {
     ++context_.confirmed_index_count;
   lock.lock();
   table_hold_.reset();
+  lock.unlock();
+  release_fetcher();
   return {};
 }
 

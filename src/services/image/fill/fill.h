@@ -90,6 +90,8 @@ class Fill {
   void retry_with_new_credentials();
   // Sets the verdict, unless it fails.
   [[nodiscard]] Status compare_layers(const std::vector<ImageLayer>& verified_layers);
+  // Ends the fetches of reads, and waits for their threads.
+  void release_fetcher();
   void reject_index(const std::string& cause);
   // Starts a fetch of the page unless one is running or due later. Returns the latest one's result.
   [[nodiscard]] Status advance_fetch(const std::shared_ptr<PageFetcher>& fetcher, PageId page);
@@ -134,7 +136,7 @@ class Fill {
   mutable std::mutex mutex_;
   // Keeps the tables on disk until the records name them.
   std::shared_ptr<const void> table_hold_;
-  // Null without the index, and after the verdict.
+  // Null without the index, and after the verdict, once the refetcher can serve the pages.
   std::shared_ptr<PageFetcher> fetcher_;
   std::optional<std::vector<ImageLayer>> verified_layers_;
   // The cause of a rejection, or else the error of the latest attempt.

@@ -28,6 +28,8 @@ struct Grant {
   WallTime time;
   // ResolvedImage::resolved_digest as text, padded with zeros. It names the page of the documents.
   std::array<char, 136> root_digest{};
+  // RegistryAnswers::supplier_hash. A page of release 0.3.0 ends before it.
+  std::uint64_t supplier_hash = 0;
 
   [[nodiscard]] std::string_view get_root_digest() const {
     return {root_digest.data(), ::strnlen(root_digest.data(), root_digest.size())};
@@ -79,7 +81,7 @@ class OutageGrants::RepositoryPages {
                        Lookup{make_shared_key(grant_name), get_object_bytes(grant)}};
     if (!look_up_pages(lookups)) return {};
     return {is_page_hit(lookups[0]) ? generation : 0,
-            is_page_hit(lookups[1]) ? std::optional(grant) : std::nullopt};
+            lookups[1].result ? std::optional(grant) : std::nullopt};
   }
 
   // Returns the number of the generation page, which another node may have created first.
@@ -97,7 +99,7 @@ class OutageGrants::RepositoryPages {
     root_digest.copy(grant.root_digest.data(), grant.root_digest.size());
     const auto is_recent = [&](const std::optional<Grant>& stored) {
       if (!stored || stored->generation != grant.generation ||
-          stored->time > grant.time + kMaxClockSkew)
+          stored->supplier_hash != grant.supplier_hash || stored->time > grant.time + kMaxClockSkew)
         return false;
       if (stored->root_digest == grant.root_digest)
         return stored->time > grant.time - refresh_interval;
@@ -151,7 +153,7 @@ class OutageGrants::RepositoryPages {
       RACKPOOL_TRY(pool.run_once([&](Session& session) {
         return page_cache::look_up_pages(session, lookups, page_cache::PageAccess::probe);
       }));
-      if (is_page_hit(lookups[0]) && grant.get_root_digest() == current_digest) return {};
+      if (lookups[0].result && grant.get_root_digest() == current_digest) return {};
     }
     return erase_page(pool, name);
   }
@@ -205,10 +207,16 @@ Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& 
            !has_pending_erase(pages.get_generation_name()) &&
            !has_pending_erase(grant_name, state.grant->get_root_digest());
   };
+  registry::RegistryAnswers answers;
+  // Another mirror may merely lack the image.
+  const auto is_missing_at_supplier = [&](const RepositoryPages::State& state) {
+    return state.has_current_grant() &&
+           answers.missing_mirror_hashes.contains(state.grant->supplier_hash);
+  };
   // Reads the state again, because a denial may have come in the meantime.
   const auto resolve_from_grant = [&](const Error& error) -> std::optional<Resolution> {
     const auto current = pages.read_state(get_tag_or_digest(reference));
-    if (!is_usable(current)) return std::nullopt;
+    if (!is_usable(current) || is_missing_at_supplier(current)) return std::nullopt;
     const Grant& grant = get_checked(current.grant);
     registry::Reference granted = reference;
     if (!granted.digest)
@@ -226,7 +234,7 @@ Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& 
   RepositoryPages::State state = pages.read_state(get_tag_or_digest(reference));
   const bool writes_grants = options.outage_grace_period > Duration{};
   if (state.generation == 0 && writes_grants) state.generation = pages.create_generation();
-  registry::RegistryAnswers answers{.has_fallback = is_usable(state)};
+  answers.has_fallback = is_usable(state);
   cache.answers = &answers;
   auto image = context_.client.resolve_image(reference, request.keychain, stop_token, &cache,
                                              request.tenant);
@@ -247,18 +255,25 @@ Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& 
     // Some registries answer 404 for a repository that the tenant may no longer read. A name that
     // has never been granted is more likely a mistake.
     const bool is_missing = answers.is_missing || has_error(image, ErrorCode::not_found);
-    if (answers.is_denied || has_error(image, ErrorCode::access_denied) ||
+    // A mirror's refusal counts unless the registry has answered.
+    const bool is_refused_by_mirror =
+        answers.has_outage && (answers.is_denied_by_mirror || is_missing_at_supplier(state));
+    if (answers.is_denied || is_refused_by_mirror || has_error(image, ErrorCode::access_denied) ||
         (is_missing && (state.has_current_grant() || state.generation == 0)))
       record_denial(request.tenant, reference.repository);
     return tl::unexpected(image.error());
   }
-  const bool is_written =
-      state.generation != 0 && writes_grants &&
-      pages.write_grants(*image, {state.generation, request_time},
-                         options.outage_grace_period / kRefreshCountPerPeriod, state);
-  if (!is_written && !reference.digest)
-    erase_page_now_or_later(grant_name, image->resolved_digest.to_string());
-  return Resolution{std::move(*image)};
+  const Grant grant{.generation = writes_grants ? state.generation : 0,
+                    .time = request_time,
+                    .supplier_hash = answers.supplier_hash};
+  const Duration refresh_interval = options.outage_grace_period / kRefreshCountPerPeriod;
+  const auto write_grants = [=, this](const registry::ResolvedImage& pulled) {
+    const bool is_written =
+        grant.generation != 0 && pages.write_grants(pulled, grant, refresh_interval, state);
+    if (!is_written && !pulled.reference.digest)
+      erase_page_now_or_later(grant_name, pulled.resolved_digest.to_string());
+  };
+  return Resolution{.image = std::move(*image), .write_grants = write_grants};
 }
 
 void OutageGrants::record_denial(const std::string& tenant,

@@ -25,8 +25,10 @@ class OutageGrants {
     registry::ResolvedImage image;
     // Whether a grant has stood in for the registry's answer.
     bool is_from_grant = false;
+    // Takes `image`, once its pull has succeeded.
+    std::function<void(const registry::ResolvedImage&)> write_grants = [](const auto&) {};
   };
-  // Asks the registry, and updates the grants with its answer.
+  // Asks the registry, and ends the grants after a denial.
   [[nodiscard]] Result<Resolution> resolve_image(const PullRequest& request,
                                                  const std::stop_token& stop_token);
   // Ends all grants of the tenant for the repository, in the whole rack.
