@@ -1,4 +1,4 @@
-// Which calls ask the executor for the pool's time.
+// Which calls ask the executor for the pool's time, and what starts the sweep.
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"
@@ -20,6 +20,16 @@ TEST_F(TimeRequestTest, AFencedSessionComputesNoExpiry) {
   ASSERT_THAT(session.compute_expiry(1h), IsOk());
   get_port(session).detach();
   EXPECT_THAT(session.compute_expiry(1h), FailsWith(ErrorCode::fenced));
+}
+
+// A put with a past time leaves what a writer does that fails after the commit of an atomic erase.
+TEST_F(TimeRequestTest, TheTombstoneOfAFailedWriterIsErasedInAPoolWithoutATime) {
+  create_rack({});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  ASSERT_THAT(session.put({"tenant", "key"}, {}, {}, PoolClock::kPastTime), IsOk());
+  get_port(session).detach();
+  expect_all_free();
 }
 
 TEST_F(TimeRequestTest, LookupsAndImportsShareTheirRequests) {

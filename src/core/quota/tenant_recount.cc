@@ -4,6 +4,7 @@
 
 #include "core/base/checked_optional.h"
 #include "core/base/worker.h"
+#include "core/membership/pool_clock.h"
 #include "core/quota/quota_record.h"
 
 namespace rackpool {
@@ -156,6 +157,7 @@ void TenantRecount::count_buckets(const BucketArray& buckets) {
     }
     if (!loads_.empty()) port_.load_batch(loads_);
   }
+  bool has_tombstone = false;
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     // A value with a damaged header counts for no tenant.
     const std::optional<Probe> probe =
@@ -164,7 +166,11 @@ void TenantRecount::count_buckets(const BucketArray& buckets) {
     scanned_[get_tenant_id(layout_, probe->key.tenant)] +=
         TenantUsage::from_slot(layout_, slots_[index]);
     if (probe->key.tenant == kQuotaTenant) restore_quota(buckets, slots_[index], prefixes_[index]);
+    const std::byte* const object = prefixes_[index].data();
+    has_tombstone |= ObjectHeader::decode(object).get_expiry(object) == PoolClock::kPastTime;
   }
+  // Its writer may be the failed node. Without an expiry time, nothing else starts the sweep.
+  if (has_tombstone) port_.fetch_add(layout_.get_signal_offset(Signal::expiry), 1);
 }
 
 // `set_own_quota` changes the record before the table. So unless the record is still linked after
