@@ -58,4 +58,22 @@ A native pool that moves to a host which was no standby has only the two wall cl
 
 ## Cost
 
-Each `compute_expiry` is one request, which is replicated on several devices.
+Each `compute_expiry` is one request, which is replicated on several devices. A node that reads expiring values makes two more a second.
+
+One client with 256 values of 64 bytes ran against 0.3.0 and this design alternately, three times each. The whole rack had three cores of a loaded machine,
+so only the large differences count. Each cell is the range of the three medians, in µs:
+
+| Call | Version | `file` | TCP | Three devices over TCP |
+|---|---|---|---|---|
+| `put` | 0.3.0 | 1.1 to 1.8 | 42 to 61 | 1,030 to 1,350 |
+| | New | 1.1 to 1.8 | 38 to 42 | 860 to 1,310 |
+| `compute_expiry` and `put` | 0.3.0 | 1.2 to 1.9 | 39 to 62 | 680 to 1,370 |
+| | New | 2.0 to 3.0 | 54 to 78 | 4,550 to 5,610 |
+| `get` of an expiring value | 0.3.0 | 0.26 to 0.33 | 14 to 22 | 250 to 420 |
+| | New | 0.28 to 0.33 | 14 to 20 | 340 to 420 |
+| A batch of 32 such lookups | 0.3.0 | 3.0 to 3.1 | 20 to 29 | 430 to 480 |
+| | New | 3.1 to 3.4 | 19 to 31 | 420 to 500 |
+
+So a single put with an expiry takes 1.4 to 2 times as long on one device, and lookups cost the same. On three devices over TCP, `compute_expiry`
+alone took 660 µs, so the pair is slower than its parts. A lock, which also changes the root, took 10 ms there in both versions. Threads that poll on too few
+cores are the likely cause, which was not confirmed. On three mapped devices, one run gave 32 µs for the request, and 172 µs instead of 111 for the pair.
