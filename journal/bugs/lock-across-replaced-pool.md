@@ -47,4 +47,8 @@ Every command that gives up a rack's missing pool now waits for 2 s, the default
 | The first `extend` waits | A `Lock` does not know whether its thread is in a read section, where that wait fences the node |
 | Wait if the machine has the witness of a deleted pool | Unrelated racks would delay each other, and another machine has no witness |
 
-`test_acquire_lock_waits_for_the_extensions_of_a_deleted_pool` uses another directory, and is expected to fail.
+No wait is a complete fix either. A new pool has the same state whether an unrelated pool exists, has just vanished, or vanishes later. If it vanishes
+after the wait, its holder's extension overlaps the new holder all the same. And the extension depends on the lost pool's settings,
+so a wait of 1.5 s covers only the default.
+
+`KnownPoolFileIssueTest.LockWaitsForTheExtensionOfADeletedPoolInAnotherDirectory` is expected to fail.

@@ -17,3 +17,8 @@ again later, so that the section still advances.
 completed with round trips of 30 and 40 ms, and was fenced with 60 ms (`test_very_slow_export_completes_beside_atomic_publishes`).
 Some such limit must exist. The export needs all keys of one publish at one version. It can keep a version by holding writers back, which their timeout
 bounds, or by keeping replaced blocks from reuse, which `renew_deadline` bounds. Only a snapshot inside the pool would avoid both, and needs a new format.
+
+**A failed attempt at 60 ms.** The export loaded the keys of all descriptors in one round trip instead of up to nine, and always read 16 MiB at once. It was still
+fenced in 5 of 5 runs, and at 40 ms it failed twice in two runs, on a loaded machine. By the code, the section must span two polls of four round trips and the
+lookups between them. Reading the values on another thread would shorten that, but only move the limit to the 1.5 s for which writers wait.
+The change was not kept.

@@ -2,6 +2,7 @@
 #include "core/node/access.h"
 #include "core/node/member.h"
 #include "core/node/pool_resize.h"
+#include "core/pool/level_recovery.h"
 #include "core/pool/stored_pool.h"
 #include "core/rack_fixture.h"
 #include "rackpool/page_cache.h"
@@ -149,7 +150,39 @@ TEST_F(IndexGrowthTest, ALevelLeavesHeadroomOrNamesASufficientPoolSize) {
   EXPECT_THAT(session.grow_index(kCapacity), IsOk());
 }
 
-TEST_F(IndexGrowthTest, ARestoreCountsTheValuesOfLevelsWithoutADirectory) {
+// The parameter is the index of the directory's damaged word.
+class LostDirectoryTest : public IndexGrowthTest, public testing::WithParamInterface<int> {};
+
+TEST_P(LostDirectoryTest, ARestoreRecoversTheValuesOfTheLostLevels) {
+  create_rack({.index_capacity = 200, .segment_bytes = 64 << 10});
+  Node node = join_node(0);
+  {
+    Session session = get_or_throw(node.open_session());
+    ASSERT_THAT(session.grow_index(4000), IsOk());
+    put_keys(session, 0, 2000);
+    ASSERT_THAT(session.grow_index(20'000), IsOk());
+    put_keys(session, 2000, 6000);
+  }
+  const auto directories = detail::Access::get_member(node)->layout.level_directories;
+  node.leave();
+  for (const PoolOffset directory : directories) zero_word(directory + GetParam() * kWordBytes);
+  // The restore below repeats one that has ended after this step.
+  if (GetParam() == 1) {
+    ASSERT_THAT(recover_lost_levels(get_or_throw(PoolFile::open_unverified(directory_ / "pool"))),
+                IsOk());
+  }
+  ASSERT_THAT(restore_pool(directory_ / "pool"), IsOk());
+  Node restored_node = join_node(1);
+  Session session = get_or_throw(restored_node.open_session());
+  expect_keys(session, 6000);
+  EXPECT_GE(get_capacity(), 20'000);
+  expect_consistent();
+}
+
+// The state, the bucket counts of both further levels, and the id of their first segment.
+INSTANTIATE_TEST_SUITE_P(, LostDirectoryTest, testing::Values(0, 1, 2, 8));
+
+TEST_F(IndexGrowthTest, ARestoreReportsDamagedSlotsOfLevelsWithoutADirectory) {
   create_rack({.index_capacity = 200});
   Node node = join_node(0);
   {
@@ -157,15 +190,13 @@ TEST_F(IndexGrowthTest, ARestoreCountsTheValuesOfLevelsWithoutADirectory) {
     ASSERT_THAT(session.grow_index(4000), IsOk());
     put_keys(session, 0, 2000);
   }
-  const auto directories = detail::Access::get_member(node)->layout.level_directories;
+  const Layout layout = detail::Access::get_member(node)->layout;
   node.leave();
-  for (const PoolOffset directory : directories) zero_word(directory);
-  const Status status = restore_pool(directory_ / "pool");
+  for (const PoolOffset directory : layout.level_directories) zero_word(directory);
+  zero_word(layout.levels->get_bucket_offset(1, 0));
+  EXPECT_THAT(restore_pool(directory_ / "pool"), FailsWith(ErrorCode::corrupt, "lost at least"));
   const Node restored_node = join_node(1);
-  const std::uint64_t lost_count = 2000 - get_or_throw(open_inspector().check()).value_count;
-  EXPECT_GT(lost_count, 1000);
-  EXPECT_THAT(status, FailsWith(ErrorCode::corrupt,
-                                "lost at least " + std::to_string(lost_count) + " values"));
+  EXPECT_GE(get_or_throw(open_inspector().check()).value_count, 1999);
   expect_consistent();
 }
 

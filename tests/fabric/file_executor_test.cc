@@ -1,5 +1,6 @@
 // The executor of a `file` pool: its failures, its lifetime, and its effects on the application.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
 
@@ -80,6 +81,22 @@ class FileExecutorTest : public testing::Test {
 TEST_F(FileExecutorTest, KillsLoseAndRepeatNoRequest) { check_requests_under_faults(SIGKILL, 60); }
 
 TEST_F(FileExecutorTest, PausesLoseAndRepeatNoRequest) { check_requests_under_faults(SIGSTOP, 6); }
+
+// A known issue: the last assertion is expected to fail.
+TEST_F(FileExecutorTest, SuccessorDeniesAnOverwriteOfAnUnsealedLine) {
+  TestPort owner(*fabric_, runtime_, 0);
+  TestPort reader(*fabric_, runtime_, 1);
+  const PoolOffset offset = geometry_.get_segment_offset(SegmentId{0});
+  ASSERT_TRUE(owner.change_permission(0, {}, {owner.get_incarnation(), true, 1}));
+  owner.write_through(offset, make_pattern(1, kLineBytes));
+  const std::uint64_t saved_word = reader.load_word(offset);
+  const pid_t process_id = get_executor_id();
+  const FileDescriptor process = open_process(process_id);
+  kill(process_id, SIGKILL);
+  ASSERT_TRUE(wait_until_readable(process, kExitTimeout));
+  owner.write_through(offset, make_pattern(2, kLineBytes));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reader.load_word(offset), saved_word), "saved_word");
+}
 
 TEST_F(FileExecutorTest, IsReplacedAfterAFaultWhileItSleeps) {
   TestPort port(*fabric_, runtime_, 0);

@@ -34,7 +34,7 @@ std::span<std::uint64_t> get_lines(WordChunk& chunk, std::uint64_t word_count) {
 tl::unexpected<Error> make_damage_error() {
   return make_error(ErrorCode::corrupt,
                     "both replicas of the directory of the index's levels are damaged; "
-                    "'rackpool restore' accepts the pool without those levels' keys");
+                    "'rackpool restore' rebuilds it");
 }
 
 }  // namespace
@@ -147,6 +147,20 @@ void LevelDirectory::write_level(Port& port, std::uint64_t bucket_count,
   for (const SegmentId id : segments) ids.push_back(to_integer(id));
   write_values(port, kWordsPerLine + levels_.get_segment_count(), ids);
   write_values(port, levels_.get_level_count(), {&bucket_count, 1});
+}
+
+std::vector<std::pair<PoolOffset, std::uint64_t>> LevelDirectory::list_level_words(
+    std::uint64_t bucket_count, std::span<const SegmentId> segments) const {
+  std::vector<std::pair<PoolOffset, std::uint64_t>> words;
+  const auto add_word = [&](std::uint64_t index, std::uint64_t value) {
+    for (const PoolOffset directory : layout_.level_directories)
+      words.emplace_back(directory + index * kWordBytes, encode_word(index, value));
+  };
+  add_word(levels_.get_level_count(), bucket_count);
+  for (std::uint64_t index = kWordsPerLine + levels_.get_segment_count();
+       const SegmentId id : segments)
+    add_word(index++, to_integer(id));
+  return words;
 }
 
 void LevelDirectory::repair_levels(Port& port) const {

@@ -41,6 +41,9 @@ class LevelDirectory {
   // Writes the words of the next level. The caller is the grower, and has called `refresh`.
   void write_level(Port& port, std::uint64_t bucket_count,
                    std::span<const SegmentId> segments) const;
+  // Returns the words that `write_level` stores, with their offsets, for a stopped pool's file.
+  [[nodiscard]] std::vector<std::pair<PoolOffset, std::uint64_t>> list_level_words(
+      std::uint64_t bucket_count, std::span<const SegmentId> segments) const;
   // Raises each replica of the state to `state`.
   void raise_state(Port& port, LevelState state) const;
   // Rewrites each damaged word of the known levels.

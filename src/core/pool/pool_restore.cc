@@ -9,13 +9,12 @@
 #include "core/base/runtime.h"
 #include "core/fabric/pool_file/restore_state.h"
 #include "core/fabric/port_line.h"
-#include "core/fabric/transport/file/file_fabric.h"
 #include "core/heap/segment_state.h"
-#include "core/index/object_reader.h"
 #include "core/membership/control_damage.h"
 #include "core/membership/lease_timing.h"
 #include "core/pool/creation/initial_words.h"
 #include "core/pool/index_repair.h"
+#include "core/pool/level_recovery.h"
 #include "core/pool/migration/migration.h"
 #include "core/pool/pool_counters.h"
 #include "core/pool/port_repair.h"
@@ -125,41 +124,6 @@ Status rebuild_segments(const PoolFile& file, const Layout& layout, const IndexC
   return file.write_words(layout.geometry.get_permission_offset(SegmentId{0}), permissions);
 }
 
-// Returns nullopt if the directory of the levels is intact. Otherwise counts the values that are
-// referenced from segments which have the label of a level, but belong to no readable one.
-Result<std::optional<std::uint64_t>> count_dropped_values(const PoolFile& file,
-                                                          const Layout& layout) {
-  RACKPOOL_ASSIGN(port, open_file_inspection_port(file));
-  if (LevelDirectory(layout).refresh(*port)) return std::optional<std::uint64_t>();
-  std::vector<std::uint64_t> permissions(layout.geometry.get_segment_capacity());
-  RACKPOOL_TRY(file.read_words(layout.geometry.get_permission_offset(SegmentId{0}), permissions));
-  for (std::uint64_t index = 0; index < layout.levels->get_segment_count(); ++index)
-    permissions[to_integer(layout.levels->get_segment(index))] = 0;
-  std::uint64_t value_count = 0;
-  std::vector<std::uint64_t> words(layout.geometry.get_segment_bytes() / kWordBytes);
-  for (std::uint32_t id = 0; id < layout.get_segment_count(); ++id) {
-    if (!Permission::decode(permissions[id]).holds_index()) continue;
-    RACKPOOL_TRY(file.read_words(layout.get_segment_offset(SegmentId{id}), words));
-    value_count += std::ranges::count_if(words, [&](std::uint64_t word) {
-      const Slot slot(word);
-      PrefixBuffer buffer;
-      return slot.is_committed() && slot.get_kind() == ObjectKind::value &&
-             slot.is_in_bounds(layout) && load_identity(*port, layout, slot, buffer).has_value();
-    });
-  }
-  return std::optional(value_count);
-}
-
-// Drops each level whose directory is damaged. No node runs, so a pending level needs no wait.
-Status reset_level_state(const PoolFile& file, const Layout& layout) {
-  LevelState state = layout.levels->get_state();
-  state.is_pending = false;
-  const std::uint64_t word = LevelDirectory::encode(state);
-  for (const PoolOffset offset : layout.level_directories)
-    RACKPOOL_TRY(file.write_words(offset, {&word, 1}));
-  return {};
-}
-
 // Returns the table's words, with new counts and the file's own quotas.
 Result<std::vector<std::uint64_t>> rebuild_tenant_table(const PoolFile& file, const Layout& layout,
                                                         const IndexContents& contents) {
@@ -185,8 +149,8 @@ Status request_quota_restoration(const PoolFile& file, const Layout& layout) {
 Status restore_pool(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, open_for_restore(path));
   RACKPOOL_TRY(file.set_pool_id(get_system_runtime().get_random() | 1));
+  RACKPOOL_ASSIGN(lost_count, recover_lost_levels(file));
   RACKPOOL_ASSIGN(layout, load_stored_layout(file));
-  RACKPOOL_ASSIGN(dropped_count, count_dropped_values(file, layout));
   RACKPOOL_TRY(repair_port_words(file, layout, make_file_writer(file)));
   RACKPOOL_ASSIGN(contents, repair_index(file, layout));
   RACKPOOL_TRY(rebuild_segments(file, layout, contents));
@@ -198,15 +162,15 @@ Status restore_pool(const std::filesystem::path& path) {
   RACKPOOL_TRY(raise_fencing_tokens(file, layout, make_file_writer(file)));
   // The command of a lock that was extended may still be running.
   get_system_runtime().sleep_for(LeaseTiming(layout.parameters, {}).lock_extension);
-  RACKPOOL_TRY(reset_level_state(file, layout));
   RACKPOOL_TRY(end_restore(file));
-  if (!dropped_count) return {};
+  if (!lost_count) return {};
   return make_error(
       ErrorCode::corrupt,
       concatenate("pool file ", path, " is restored and can be started, but has lost at least ",
-                  *dropped_count,
+                  *lost_count,
                   " values, whose keys are now absent: both replicas of the directory of the "
-                  "index's levels were damaged. Its index_capacity is now ",
+                  "index's levels were damaged, and these values were damaged too or found no "
+                  "free slot. Its index_capacity is now ",
                   layout.levels->get_capacity()));
 }
 
