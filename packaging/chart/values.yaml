@@ -41,5 +41,6 @@ isFirstRack: true
 # The rack's nodes.
 nodeSelector: {kubernetes.io/os: linux, kubernetes.io/arch: amd64}
 maxUnavailable: 1
-# A job returns each of these nodes to overlayfs. Drain them first.
+# A job returns each of these nodes to overlayfs. Drain them first. A node that is taken off the
+# list gets RackPool again.
 removedNodes: []

@@ -23,6 +23,9 @@ class SlowProxy(socketserver.ThreadingTCPServer):
         self.shutdown()
         self.server_close()
 
+    def record_request(self, request):
+        self.requests.append((time.monotonic(), request))
+
     def list_request_times(self, text):
         """Returns the monotonic times of the requests that contain `text`."""
         return [arrival_time for arrival_time, request in self.requests if text.encode() in request]
@@ -45,5 +48,5 @@ class ProxyHandler(socketserver.BaseRequestHandler):
                     self.request.sendall(data)
                     time.sleep(len(data) / self.server.bytes_per_second)
                 else:
-                    self.server.requests.append((time.monotonic(), data))
+                    self.server.record_request(data)
                     target.sendall(data)

@@ -255,8 +255,9 @@ def test_pool_serves_without_the_operators_etcd_and_refills_it(make_rack, tmp_pa
 @needs_root
 def test_up_names_an_unreachable_etcd(create_rack):
     with enter_network_namespace():
-        create_rack().expect_error(EXIT_UNAVAILABLE, "no device reaches etcd", "up", devices=3,
-                                   pool_size="128MiB", pool_threads=1, etcd="http://127.0.0.1:1")
+        create_rack().expect_error(
+            EXIT_UNAVAILABLE, "no device reaches etcd: etcd at http://127.0.0.1:1: ", "up",
+            devices=3, pool_size="128MiB", pool_threads=1, etcd="http://127.0.0.1:1")
 
 
 @needs_root

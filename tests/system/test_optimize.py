@@ -120,6 +120,17 @@ def test_repeated_command_replaces_only_its_own_referrer(tool, registry, keys, t
     assert get_blob_sizes(second_list[2])["pack"] > FILE_BYTES
 
 
+def test_referrer_that_the_registry_has_deleted_is_dropped(tool, registry, keys, tmp_path):
+    image = build_image([build_shell_layer()])
+    reference = registry.push_image("app", image)
+    optimize_image(tool, reference, create_key_pair(tmp_path, "p256"), "true")
+    subprocess.run(["docker-registry", "garbage-collect", "--delete-untagged",
+                    registry.directory / "config.yml"], check=True, capture_output=True)
+    result = optimize_image(tool, reference, keys, "true")
+    [referrer] = list_tagged_referrers(registry.host, "app", image.digest)
+    assert result.stdout.decode() == f"{registry.host}/app@{referrer['digest']}\n"
+
+
 @pytest.mark.parametrize("flags", [["--idle-timeout=200ms", "--max-duration=1h"],
                                    ["--idle-timeout=1h", "--max-duration=200ms"]])
 def test_server_that_never_exits_is_removed(tool, registry, keys, tmp_path, flags):

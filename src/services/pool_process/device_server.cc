@@ -71,6 +71,8 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
     server_context_ = std::move(server_context);
     client_context_ = std::move(client_context);
     RACKPOOL_ASSIGN(endpoint, resolve_endpoint(options_.listen_address));
+    // Formatting an endpoint clears errno.
+    const std::string operation = concatenate("cannot listen on ", endpoint);
     listener_ = FileDescriptor(
         ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
     const int is_enabled = 1;
@@ -79,7 +81,7 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
             0 ||
         ::bind(listener_.get(), endpoint.data(), endpoint.size()) != 0 ||
         ::listen(listener_.get(), SOMAXCONN) != 0) {
-      return make_system_error(concatenate("cannot listen on ", endpoint));
+      return make_system_error(operation);
     }
     const std::size_t loop_count = get_first_handshake_loop() + handshake_loop_count_;
     RACKPOOL_TRY(connections_.create_loops(loop_count));

@@ -190,9 +190,12 @@ Result<Digest> Uploader::push_referrer(const Digest& subject, const Artifact& ar
 Status Uploader::update_fallback_tag(const Digest& subject, const Json& entry,
                                      std::span<const ContentDigest> replaced_digests) {
   const std::string tag = make_referrers_tag(subject);
-  const auto is_replaced = [&](const Json& other) {
+  // A registry refuses a list that names a manifest which its garbage collection has deleted.
+  const auto is_obsolete = [&](const Json& other) {
     const auto digest = ContentDigest::parse(get_string_member(other, "digest"));
-    return digest && std::ranges::count(replaced_digests, *digest) != 0;
+    return digest && (std::ranges::count(replaced_digests, *digest) != 0 ||
+                      has_error(send_message({"GET", "manifests/" + digest->to_string()}),
+                                ErrorCode::not_found));
   };
   for (int update_count = 0; update_count < kMaxTagUpdateCount; ++update_count) {
     Json list{{"schemaVersion", 2}, {"mediaType", kImageIndexType}, {"manifests", nullptr}};
@@ -205,7 +208,7 @@ Status Uploader::update_fallback_tag(const Digest& subject, const Json& entry,
     Json entries = Json::array();
     for (Json& other : list["manifests"]) {
       if (get_member(other, "digest") == entry["digest"]) return {};
-      if (!is_replaced(other)) entries.push_back(std::move(other));
+      if (!is_obsolete(other)) entries.push_back(std::move(other));
     }
     entries.push_back(entry);
     list["manifests"] = std::move(entries);

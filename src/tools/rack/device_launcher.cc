@@ -1,5 +1,6 @@
 #include "tools/rack/device_launcher.h"
 
+#include <fstream>
 #include <iostream>
 #include <thread>
 
@@ -150,6 +151,17 @@ Result<std::vector<Process>> spawn_devices(const RackLayout& rack,
   return processes;
 }
 
+// A device logs the failure of its etcd requests once, so that need not be its log's last line.
+std::optional<std::string> find_etcd_error(const RackLayout& rack) {
+  std::ifstream log(rack.get_device(0).get_log_file());
+  std::optional<std::string> error;
+  for (std::string line; std::getline(log, line);) {
+    if (const std::size_t position = line.find("etcd at "); position != std::string::npos)
+      error = line.substr(position);
+  }
+  return error;
+}
+
 // A pool with a lost shard stays unavailable, but is readable unless that is the root. Copies take
 // as long as the pool is large, and an operator's etcd may be down, so only the pool's availability
 // has a timeout. `previous_map` is the one that the rack had kept, or null.
@@ -164,8 +176,9 @@ Status wait_for_pool(const RackLayout& rack, const Process& first_process,
   });
   if (has_error(readiness, ErrorCode::unavailable) &&
       std::ranges::none_of(status.devices, &device::DeviceStatus::reaches_etcd)) {
-    return make_error(ErrorCode::unavailable,
-                      "no device reaches etcd, so " + readiness.error().message);
+    return make_error(
+        ErrorCode::unavailable,
+        "no device reaches etcd: " + find_etcd_error(rack).value_or(readiness.error().message));
   }
   RACKPOOL_TRY(readiness);
   const TimePoint deadline = std::chrono::steady_clock::now() + kCopyTimeout;

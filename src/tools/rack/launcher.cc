@@ -294,6 +294,18 @@ Status restart_if_dead(const RackLayout& rack, const ProcessLayout& layout,
   return {};
 }
 
+// With its log, an added node that has joined and then failed would count as one that has left.
+Status undo_incomplete_starts(const RackLayout& rack, std::span<const NodeId> node_ids) {
+  for (const NodeId node_id : node_ids) {
+    if (query_join_state(rack, node_id) == daemon::JoinState::joined) continue;
+    const ProcessLayout layout = rack.get_node(node_id);
+    RACKPOOL_TRY(terminate_processes({&layout, 1}));
+    if (::unlink(layout.get_log_file().c_str()) != 0 && errno != ENOENT)
+      return make_system_error(concatenate("cannot delete ", layout.get_log_file()));
+  }
+  return {};
+}
+
 void restart_dead_processes(const RackLayout& rack) {
   const auto log_error = [](const Error& error) { std::cerr << error.describe() << '\n'; };
   if (const ProcessLayout layout = rack.get_pool_process(); has_process_died(layout)) {
@@ -364,8 +376,11 @@ Status start_added_nodes(const RackLayout& rack, const StartObserver& report_pro
   for (std::size_t first = 0; first < node_ids.size(); first += kBatchNodeCount) {
     report_progress(first, node_ids.size());
     const std::size_t count = std::min(kBatchNodeCount, node_ids.size() - first);
-    RACKPOOL_TRY(
-        spawn_nodes(rack, std::span(node_ids).subspan(first, count), daemon::JoinState::joined));
+    const std::span batch = std::span(node_ids).subspan(first, count);
+    if (Status result = spawn_nodes(rack, batch, daemon::JoinState::joined); !result) {
+      RACKPOOL_TRY(undo_incomplete_starts(rack, batch));
+      return result;
+    }
   }
   return {};
 }

@@ -25,6 +25,8 @@ Status check_listen_settings(const daemon::Settings& settings) {
 Status check_can_listen(const std::string& address) {
   RACKPOOL_ASSIGN(endpoints, tcp::resolve_address(address));
   const tcp::Endpoint& endpoint = endpoints.front();
+  // Formatting an endpoint clears errno.
+  const std::string operation = concatenate("cannot listen on ", endpoint);
   const FileDescriptor socket(
       ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int is_enabled = 1;
@@ -33,7 +35,7 @@ Status check_can_listen(const std::string& address) {
       ::bind(socket.get(), endpoint.data(), endpoint.size()) == 0) {
     return {};
   }
-  return make_system_error(concatenate("cannot listen on ", endpoint));
+  return make_system_error(operation);
 }
 
 Status provide_credentials(const std::filesystem::path& directory) {
