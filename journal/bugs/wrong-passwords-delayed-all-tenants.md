@@ -7,7 +7,8 @@
 **Cause.** Each iteration of the accepting loop ran one `AUTH` of every connection, with round trips for each. The timeout counts sweeps,
 and an iteration has at most one.
 
-**Fix.** That loop ends its round after 1 ms, and serves the connections without a failed `AUTH` first. Closing a connection after a few
+**Fix.** That loop ends its round after 1 ms, and serves the connections without a failed `AUTH` first. That alone left a valid `AUTH` behind the
+first attempts of all others, for 10.9 s on a busy machine. So one read of a tenant's tokens also serves every request that arrived before it. Closing a connection after a few
 failures would differ from Redis, and a reconnection would evade it.
 
 **Cost.** None measured.

@@ -2,6 +2,7 @@
 #include "core/base/placeholder.h"
 
 #include "core/node/access.h"
+#include "core/node/batch_calls.h"
 #include "core/rack_fixture.h"
 
 namespace rackpool::test {
@@ -28,7 +29,7 @@ class PlaceholderTest : public RackFixture {
   }
   Version load_stored_version() {
     Lookup lookup{kKey};
-    EXPECT_THAT(detail::Access::get_snapshot_with_placeholders(*owner_, {&lookup, 1}), IsOk());
+    EXPECT_THAT(look_up_with_placeholders(*owner_, {&lookup, 1}), IsOk());
     return lookup.result ? lookup.result->version : kAbsent;
   }
 
@@ -72,6 +73,23 @@ TEST_F(PlaceholderTest, RefusedWritesKeepIt) {
   EXPECT_THAT(session_->put_atomic(writes), FailsWith(ErrorCode::conflict));
   EXPECT_THAT(put_placeholder(), FailsWith(ErrorCode::conflict));
   EXPECT_EQ(load_stored_version(), version);
+}
+
+TEST_F(PlaceholderTest, AtomicChecksAndErasesOfItsKeyKeepIt) {
+  const Version version = get_or_throw(put_placeholder());
+  for (const Write& write : {Write{.key = kKey, .expected = kAbsent, .kind = Write::Kind::check},
+                             Write{.key = kKey, .expected = kAbsent, .kind = Write::Kind::erase},
+                             Write{.key = kKey, .kind = Write::Kind::erase}}) {
+    std::array<Write, 2> writes{write, {kOtherKey}};
+    ASSERT_THAT(session_->put_atomic(writes), IsOk());
+    EXPECT_EQ(load_stored_version(), version);
+  }
+  expect_consistent();
+  ASSERT_THAT(owner_->erase(kKey, version), IsOk());
+  ASSERT_THAT(session_->erase(kOtherKey), IsOk());
+  owner_.reset();
+  session_.reset();
+  expect_all_free();
 }
 
 TEST_F(PlaceholderTest, EveryInsertReplacesIt) {

@@ -137,11 +137,10 @@ def test_wrong_passwords_delay_no_valid_one_and_time_out(create_rack):
     password, address = gateway.get_password(), gateway.get_address()
     gateway.rack.inject_fault("delay", 0, by="5ms")
     with ExitStack() as stack:
-        sockets = open_sockets(stack, gateway, 300, encode_request("AUTH", "wrong") * 100)
+        requests = b"".join(encode_request("AUTH", name, "wrong") for name in range(100))
+        sockets = open_sockets(stack, gateway, 300, requests)
         start_time = time.monotonic()
-        for client in sockets:
-            client.recv(1)
-        # One round of the other connections takes at least 1.5 s.
+        # With round trips for each wrong password, each valid one would wait for 1.5 s.
         for _ in range(20):
             assert Connection(address).call("AUTH", "acme", password) == "OK"
         wait_until(lambda: gateway.get_metric("dropped_connections_total") == len(sockets))

@@ -258,7 +258,10 @@ void IndexWriter::plan_increments(const Attempt& attempt) {
     const PoolOffset offset = attempt.get_slot_offset(attempt.position);
     Slot word = commit.object.is_empty() ? Slot(layout_.get_empty_word(offset)) : commit.object;
     if (attempt.is_insert() && !is_atomic) word = word.to_tentative();
-    if (is_atomic && commit.object.is_empty()) word = Slot(attempt.words[attempt.position]);
+    const bool keeps_placeholder =
+        commit.is_tombstone && !sees_placeholders_ && is_placeholder(attempt.expiry);
+    if (is_atomic && (commit.object.is_empty() || keeps_placeholder))
+      word = Slot(attempt.words[attempt.position]);
     if (Attempt& kept = attempts_[changes_.size()]; &kept != &attempt) kept = attempt;
     changes_.push_back({WordOperation::Kind::compare_exchange, offset, word.get_word(),
                         attempt.words[attempt.position]});
@@ -387,9 +390,10 @@ Outcome IndexWriter::try_commit_transaction(std::span<Commit* const> commits, bo
     return outcome == Transaction::Outcome::aborted ? Outcome::retry : Outcome::unknown;
   }
   for (std::size_t index = 0; index < commits.size(); ++index) {
-    if (const Slot previous(changes_[index].expected);
-        !previous.is_empty() && !commits[index]->object.is_empty())
-      commits[index]->unlinked = previous;
+    Commit& commit = *commits[index];
+    const Slot previous(changes_[index].expected);
+    if (previous.is_empty() || commit.object.is_empty()) continue;
+    commit.unlinked = changes_[index].operand == previous.get_word() ? commit.object : previous;
   }
   return Outcome::committed;
 }

@@ -56,6 +56,9 @@ struct Commit {
   bool may_insert = true;
   // Makes an erase end with `not_found` unless the version has expired.
   bool needs_expired_version = false;
+  // In a transaction: whether `object` only stands for an absent key. It then leaves a placeholder
+  // in place, unless the writer sees placeholders, and itself becomes `unlinked`.
+  bool is_tombstone = false;
   // For `try_commit_in_order`: whether it may commit only after the previous one has.
   bool follows_previous = false;
 

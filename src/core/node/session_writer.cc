@@ -486,6 +486,7 @@ Status SessionWriter::prepare_atomic(std::span<Write> writes) {
     prepare_value(publish, write.key, hasher, value, write.expected, expiry);
     publish.write = &write;
     if (!needs_object(write)) publish.commit.object = {};
+    publish.commit.is_tombstone = needs_tombstone(write);
     probes[index] = &publish.commit.probe;
     for (std::size_t other_index = 0; other_index < index; ++other_index) {
       if (!publish.commit.probe.has_same_key(*probes[other_index])) continue;

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/base/runtime.h"
 #include "services/gateway/reply_writer.h"
 #include "services/gateway/request_parser.h"
 #include "services/gateway/tenant_directory.h"
@@ -62,6 +63,8 @@ struct Client {
   // Whether the next GET is executed alone, because its value changed during a batch.
   bool reads_singly = false;
   bool has_failed_authentication = false;
+  // Until it has authenticated: a time after its last input arrived.
+  TimePoint receive_time = TimePoint::max();
   int protocol_version = 2;
   RequestRemainder remainder;
   // Rises with each request that is taken from `input`.

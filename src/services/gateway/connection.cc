@@ -27,7 +27,9 @@ bool Connection::accepts_input() const {
 
 std::uint32_t Connection::get_awaited_events() const {
   // A client that is merely waiting for its turn keeps its events, which saves two system calls.
-  const bool awaits_input = accepts_input() || (!has_input_ended_ && !client_.is_paused());
+  // Those of thousands of unauthenticated clients would delay the listeners' events.
+  const bool awaits_input =
+      accepts_input() || (!has_input_ended_ && !client_.is_paused() && client_.is_authenticated());
   const bool awaits_output =
       client_.output.get_size() != 0 || stream_.is_receive_blocked_by_output();
   return (awaits_input ? std::uint32_t{EPOLLIN} : 0) |
@@ -48,6 +50,8 @@ std::size_t Connection::receive_requests(std::uint32_t events) {
   if (!size || *size == 0) return 0;
   input.commit(*size);
   client_.has_request = true;
+  client_.receive_time =
+      client_.is_authenticated() ? TimePoint::max() : std::chrono::steady_clock::now();
   return *size;
 }
 

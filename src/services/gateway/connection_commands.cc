@@ -15,7 +15,8 @@ constexpr std::size_t kMaxClientNameBytes = 1024;
 
 // After a failure it has replied, and the client keeps its previous tenant.
 bool authenticate_client(Call& call, std::string_view tenant_name, std::string_view password) {
-  const Result<std::vector<TokenHash>> tokens = call.store.read_tokens(tenant_name);
+  const Result<std::vector<TokenHash>> tokens =
+      call.store.find_tokens(tenant_name, call.client.receive_time);
   call.client.has_failed_authentication = true;
   if (!tokens) {
     call.fail_with_error(tokens.error());

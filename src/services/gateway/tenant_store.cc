@@ -25,6 +25,21 @@ Result<std::vector<TokenHash>> TenantStore::read_tokens(std::string_view tenant)
   return load_tokens(session_.emplace(std::move(session)), tenant);
 }
 
+Result<std::vector<TokenHash>> TenantStore::find_tokens(std::string_view tenant,
+                                                        TimePoint receive_time) {
+  constexpr std::size_t kMaxReadCount = 256;
+  if (receive_time == TimePoint::max()) return read_tokens(tenant);
+  const TimePoint now = std::chrono::steady_clock::now();
+  const auto read = token_reads_.find(tenant);
+  if (read != token_reads_.end() &&
+      read->second.start_time > std::max(receive_time, now - kTokenCacheDuration))
+    return read->second.tokens;
+  RACKPOOL_ASSIGN(tokens, read_tokens(tenant));
+  if (token_reads_.size() == kMaxReadCount) token_reads_.clear();
+  token_reads_.insert_or_assign(std::string(tenant), TokenRead{now, tokens});
+  return std::move(tokens);
+}
+
 void TenantStore::refresh_tokens(TimePoint now) {
   if (!needs_refresh(now)) return;
   Result<std::vector<TokenHash>> tokens = read_tokens(tenant_->name);

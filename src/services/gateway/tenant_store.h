@@ -38,7 +38,10 @@ class TenantStore {
   [[nodiscard]] std::uint64_t get_token_serial() const { return token_serial_; }
   // False while the tokens cannot be read, since `get_session` then fails.
   [[nodiscard]] bool is_revoked(Client& client) const;
-  [[nodiscard]] Result<std::vector<TokenHash>> read_tokens(std::string_view tenant);
+  // Returns the tokens that `tenant` has had at a recent time after `receive_time`. One read thus
+  // serves all requests that have arrived before it.
+  [[nodiscard]] Result<std::vector<TokenHash>> find_tokens(std::string_view tenant,
+                                                           TimePoint receive_time);
 
   // Fails if the last refresh has failed.
   [[nodiscard]] Result<Session*> get_session();
@@ -53,6 +56,13 @@ class TenantStore {
   void report_progress() const { progress_handler_(); }
 
  private:
+  struct TokenRead {
+    TimePoint start_time;
+    std::vector<TokenHash> tokens;
+  };
+
+  [[nodiscard]] Result<std::vector<TokenHash>> read_tokens(std::string_view tenant);
+
   Node& node_;
   TenantDirectory& directory_;
   std::shared_ptr<Tenant> tenant_;
@@ -60,6 +70,8 @@ class TenantStore {
   Result<std::vector<TokenHash>> tokens_ = make_error(ErrorCode::unavailable);
   std::uint64_t token_serial_ = 0;
   TimePoint refresh_time_{};
+  // The latest of `find_tokens`, by tenant.
+  std::map<std::string, TokenRead, std::less<>> token_reads_;
   std::function<void()> progress_handler_ = [] {};
 };
 
