@@ -11,7 +11,7 @@ after 2^18 ticks, so a writer clears an expired word. No released version uses t
 
 **Tests.** `test_slow_atomic_publish_does_not_block_another_tenant` and `Starvation.WriterClearsAnExpiredReservation`.
 
-**Limit.** The reserving tenant's own unrelated keys still wait. So does one other tenant in 2,002, and more if one publish has busy keys of
+**Limit.** The reserving tenant's own unrelated keys waited until [a later fix](key-reservation-delayed-unrelated-keys.md). One other tenant in 2,002 may wait, and more if one publish has busy keys of
 several tenants.
 
 **Cost.** A write hashes its tenant while a reservation is active.

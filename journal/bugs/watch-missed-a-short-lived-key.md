@@ -54,6 +54,6 @@ commits in 7,973 transactions before, and none in 6,128 after. `AUTH` to another
 
 ## What remains
 
-All of these abort, so none loses an update: a `WATCH` that has failed, a watch whose key the library's `put_atomic` erases or checks as absent,
-and a watch that cannot be renewed for over 5 s. That includes a tenant whose quota of bytes stays full. The quota is free once the
+All of these abort, so none loses an update: a `WATCH` that has failed, and
+a watch that cannot be renewed for over 5 s. That includes a tenant whose quota of bytes stays full. The quota is free once the
 expiry job has reached the placeholder, which takes longer in a large index.

@@ -31,8 +31,8 @@ inline constexpr std::uint64_t kTransactionBytes = 25 * kLineBytes;
 // combined with the slot's position. See journal/decisions/lost-index-memory.md.
 inline constexpr std::uint64_t kEmptySlotWord = 0x3fed'2c6b'a597;
 
-// The line of size words, one for each of three further index levels, and a word for each of 1,024
-// shards.
+// The line of size words, one for each of three further index levels, and 1,024 words, of which
+// core/index/overwrite_stripes.h uses the first.
 inline constexpr std::uint64_t kRootExtensionBytes = 4 * kLineBytes + 1024 * kWordBytes;
 
 // The host word of a node without pins; see core/heap/pin_table.h.
@@ -222,7 +222,7 @@ struct Layout {
   // The two counters of core/node/expiry_job.h, which share a line.
   PoolOffset expiry_cursor;
   PoolOffset expiry_backlog_count;
-  // Zero, and not used yet: kRootExtensionBytes for the index's further levels and the shards. See
+  // It has kRootExtensionBytes, which start as zero, apart from the size words. See
   // docs/formats.md.
   PoolOffset root_extension;
   // One word for each port; see core/recovery/rollback.h.

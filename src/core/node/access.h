@@ -56,12 +56,9 @@ struct detail::Access {
   static void inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count,
                                  const std::function<void(PoolOffset)>& before_line_store = {});
 
-  // See core/base/placeholder.h. After the first, a put of `session` publishes a placeholder if
-  // its expiry has kPlaceholderBit, and a write that expects kAbsent conflicts with one. The second
-  // returns placeholders as values with that bit.
+  // See core/base/placeholder.h. Afterwards, a put of `session` publishes a placeholder if
+  // its expiry has kPlaceholderBit, and a write that expects kAbsent conflicts with one.
   static void enable_placeholders(Session& session);
-  [[nodiscard]] static Status get_snapshot_with_placeholders(Session& session,
-                                                             std::span<Lookup> lookups);
 
   // Exempts all sessions of this session's incarnation from the tenants' quotas. A backup that was
   // within them must be restored whole, although they are only estimated.

@@ -360,10 +360,6 @@ void Access::enable_placeholders(Session& session) {
   get_state(session).get_writer().enable_placeholders();
 }
 
-Status Access::get_snapshot_with_placeholders(Session& session, std::span<Lookup> lookups) {
-  return get_state(session).get_snapshot_with_placeholders(lookups);
-}
-
 void Access::begin_import(Session& session) {
   Member& member = get_state(session).get_member();
   member.tenant_accounts.disable_limits();
