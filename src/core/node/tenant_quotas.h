@@ -1,15 +1,12 @@
 // Each tenant's counted usage and limits, for the commands and the metrics.
 #pragma once
 
-#include <functional>
 #include <vector>
 
+#include "core/quota/quota_table.h"
 #include "rackpool/session.h"
 
 namespace rackpool {
-
-class Port;
-struct Layout;
 
 struct TenantQuota {
   // A hash of the name, which the pool's table has instead of it.
@@ -38,15 +35,8 @@ struct TenantQuota {
 [[nodiscard]] Status set_own_quota(Session& session, std::string_view tenant,
                                    std::uint64_t max_bytes, std::uint64_t max_key_count);
 
-// A copy of the own quotas in the tenant table, for an export.
-struct QuotaTable {
-  std::size_t quota_count = 0;
-  // Thread-safe. Returns the tenant's quota as a value of kQuotaTenant, or no bytes without one.
-  std::function<std::string(std::string_view tenant)> find_record;
-};
-// The arguments must outlive the result.
+// `session` must outlive the result.
 [[nodiscard]] Result<QuotaTable> load_quota_table(Session& session);
-[[nodiscard]] QuotaTable load_quota_table(Port& port, const Layout& layout);
 // As `set_own_quota`, with the limits of a value of kQuotaTenant.
 [[nodiscard]] Status apply_quota_record(Session& session, std::string_view tenant, Bytes record);
 

@@ -13,6 +13,7 @@
 #include "core/base/segment_packing.h"
 #include "core/base/units.h"
 #include "core/node/access.h"
+#include "core/pool/file_scan.h"
 #include "core/pool/stored_pool.h"
 #include "services/support/file_replacement.h"
 #include "tools/cli/backup_export.h"
@@ -194,26 +195,20 @@ class BackupCommand : public Command {
     if (has_all_tenants_ && options.has_explicit_tenant) {
       return make_error(ErrorCode::invalid_argument, "give --tenant or --all-tenants, not both");
     }
-    const auto transfer = [&](Node& node) { return transfer_values(node, options); };
-    RACKPOOL_TRY(is_read_only() ? settings_.join_rack(options).and_then(
-                                      [&](InterruptibleNode&& node) { return transfer(node); })
-                                : settings_.modify_pool(options, transfer));
-    return 0;
+    return transfer_values(options).map([] { return 0; });
   }
 
  protected:
-  [[nodiscard]] virtual bool is_read_only() const { return false; }
-  [[nodiscard]] virtual Status transfer_values(Node& node, const GlobalOptions& options) = 0;
+  [[nodiscard]] virtual Status transfer_values(const GlobalOptions& options) = 0;
 
   std::string path_;
   bool has_all_tenants_ = false;
-
- private:
   SettingsOptions settings_;
 };
 
 class ExportCommand : public BackupCommand {
-  [[nodiscard]] bool is_read_only() const override { return true; }
+  using Exporter = std::function<Result<ExportSummary>(
+      const std::string& tenant, BackupWriter& writer, const fs::path& spool_directory)>;
 
   [[nodiscard]] bool should_discard_messages() const override {
     const std::string path = concatenate("/proc/self/fd/", STDERR_FILENO);
@@ -224,7 +219,23 @@ class ExportCommand : public BackupCommand {
     return fs::is_block_file(path, ignored) || find_overwrite_offset(STDERR_FILENO).has_value();
   }
 
-  Status transfer_values(Node& node, const GlobalOptions& options) override {
+  Status transfer_values(const GlobalOptions& options) override {
+    Result<InterruptibleNode> node = settings_.join_rack(options);
+    if (node) {
+      return write_backup(options,
+                          std::bind_front(export_values, std::ref(static_cast<Node&>(*node))));
+    }
+    RACKPOOL_ASSIGN(settings, settings_.load_settings());
+    const fs::path pool_file = options.rack_directory / "pool";
+    if (!settings.pool_address.empty() || FileScan::check_file_system(pool_file).has_value())
+      return tl::unexpected(node.error());
+    return write_backup(options,
+                        [&](const std::string& tenant, BackupWriter& writer, const fs::path&) {
+                          return export_pool_file(pool_file, tenant, writer);
+                        });
+  }
+
+  Status write_backup(const GlobalOptions& options, const Exporter& export_tenant) {
     const std::string tenant = has_all_tenants_ ? "" : options.tenant;
     const bool is_regular = path_ != "-" && fs::is_regular_file(path_);
     const bool is_device = path_ != "-" && fs::is_block_file(path_);
@@ -264,7 +275,7 @@ class ExportCommand : public BackupCommand {
       shares_standard_error = receives_standard_error(::fileno(file));
       const std::string name = overwrites_device ? "a file in " + spool_directory.native() : path_;
       BackupWriter writer(file, file == stdout ? "standard output" : name);
-      summary = export_values(node, tenant, writer, spool_directory);
+      summary = export_tenant(tenant, writer, spool_directory);
       if (!summary) return tl::unexpected(summary.error());
       // The intact values of a damaged pool are exported, but never over an earlier backup.
       return replaces_file || overwrites_device ? summary->completeness : Status();
@@ -330,7 +341,11 @@ class ImportCommand : public BackupCommand {
     std::string_view remaining_payload;
   };
 
-  Status transfer_values(Node& node, const GlobalOptions& options) override {
+  Status transfer_values(const GlobalOptions& options) override {
+    return settings_.modify_pool(options, [&](Node& node) { return import_values(node, options); });
+  }
+
+  Status import_values(Node& node, const GlobalOptions& options) {
     const std::string name = path_ == "-" ? "standard input" : path_;
     const File file(path_ == "-" ? stdin : std::fopen(path_.c_str(), "re"), std::fclose);
     if (!file) return make_system_error("cannot open " + name);

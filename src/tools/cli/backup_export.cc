@@ -10,6 +10,7 @@
 #include "core/base/errors.h"
 #include "core/node/access.h"
 #include "core/node/scan_amender.h"
+#include "core/pool/file_scan.h"
 #include "tools/cli/parallel_sessions.h"
 #include "tools/cli/reserved_records.h"
 #include "tools/cli/scanned_keys.h"
@@ -344,6 +345,25 @@ Result<ExportSummary> export_values(Node& node, const std::string& tenant, Backu
     RACKPOOL_TRY(section.end_section(summary));
   }
   for (RecordSpool& spool : spools) RACKPOOL_TRY(spool.copy_records(writer));
+  RACKPOOL_TRY(writer.write_block(""));
+  RACKPOOL_TRY(writer.synchronise_file());
+  return summary;
+}
+
+Result<ExportSummary> export_pool_file(const std::filesystem::path& path, const std::string& tenant,
+                                       BackupWriter& writer) {
+  RACKPOOL_ASSIGN(scan, FileScan::open(path));
+  ScannedSection section(scan.load_quotas(), tenant, writer, /*keys=*/nullptr);
+  ScannedSection::Part part;
+  const auto export_value = [&](const ScanEntry& entry, std::uint64_t expiry_time) {
+    return section.add_entry(part, entry, expiry_time);
+  };
+  ExportSummary summary;
+  RACKPOOL_TRY(accept_damage(
+      scan.scan_values({.tenant = tenant, .reads_values = true}, export_value), summary));
+  RACKPOOL_TRY(section.finish_part(std::move(part)));
+  if (section.get_value_count() == 0) return make_empty_error(tenant, summary.completeness);
+  RACKPOOL_TRY(section.end_section(summary));
   RACKPOOL_TRY(writer.write_block(""));
   RACKPOOL_TRY(writer.synchronise_file());
   return summary;

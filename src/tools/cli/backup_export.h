@@ -23,5 +23,10 @@ struct ExportSummary {
 [[nodiscard]] Result<ExportSummary> export_values(Node& node, const std::string& tenant,
                                                   BackupWriter& writer,
                                                   const std::filesystem::path& spool_directory);
+// The same for a pool file whose file system is read-only. Its `completeness` also fails if an
+// atomic publish has run meanwhile.
+[[nodiscard]] Result<ExportSummary> export_pool_file(const std::filesystem::path& path,
+                                                     const std::string& tenant,
+                                                     BackupWriter& writer);
 
 }  // namespace rackpool::cli

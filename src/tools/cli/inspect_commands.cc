@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "core/base/units.h"
+#include "core/pool/file_scan.h"
 #include "core/pool/stored_pool.h"
 #include "services/daemon/client.h"
 #include "tools/cli/settings_options.h"
@@ -13,6 +14,11 @@
 
 namespace rackpool::cli {
 namespace {
+
+// A pool process keeps serving a file whose file system has become read-only.
+Status check_pool_disk(const std::filesystem::path& path) {
+  return FileScan::check_file_system(path).and_then([&] { return check_pool_storage(path); });
+}
 
 class StatusCommand : public Command {
  public:
@@ -38,7 +44,7 @@ class StatusCommand : public Command {
       if (status) std::cout << format_node_table(rack, status->nodes);
     }
     if (!status) return tl::unexpected(status.error());
-    if (const Status storage = check_pool_storage(rack.directory / "pool"); !storage)
+    if (const Status storage = check_pool_disk(rack.directory / "pool"); !storage)
       std::cerr << "rackpool: warning: " << storage.error().message << '\n';
     return 0;
   }
@@ -113,7 +119,7 @@ class CheckCommand : public Command {
 
   Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(inspector, settings_.open_inspector(options));
-    RACKPOOL_TRY(check_pool_storage(options.rack_directory / "pool"));
+    RACKPOOL_TRY(check_pool_disk(options.rack_directory / "pool"));
     RACKPOOL_ASSIGN(report, inspector.check());
     std::cout << "Values: " << report.value_count << ", pages: " << report.page_count
               << ", referenced: " << format_size(report.referenced_bytes)

@@ -48,6 +48,13 @@ struct Storage {
   }
 };
 
+tl::unexpected<Error> make_read_only_error(const std::filesystem::path& path) {
+  return make_error(ErrorCode::io_error,
+                    concatenate("cannot open pool file ", path,
+                                ": Read-only file system. No write reaches its disk, so run "
+                                "'rackpool export' before the machine restarts"));
+}
+
 // The magic number is 0 if `path` cannot be read.
 PoolHeader read_unchecked_header(const std::filesystem::path& path) {
   PoolHeader header{.magic = 0};
@@ -330,8 +337,25 @@ bool PoolFile::has_magic_number(const std::filesystem::path& path) {
   return read_unchecked_header(path).magic == PoolHeader::kMagic;
 }
 
+Status PoolFile::check_file_system(const std::filesystem::path& path) {
+  const auto descriptor = ProcessLocalDescriptor::open(path, O_RDWR);
+  return descriptor || errno != EROFS ? Status() : make_read_only_error(path);
+}
+
 Result<PoolFile> PoolFile::open_unverified(const std::filesystem::path& path) {
   auto descriptor = ProcessLocalDescriptor::open(path, O_RDWR);
+  if (!descriptor && errno == EROFS) return make_read_only_error(path);
+  return read_header(path, std::move(descriptor));
+}
+
+Result<PoolFile> PoolFile::open_read_only(const std::filesystem::path& path) {
+  RACKPOOL_ASSIGN(file, read_header(path, ProcessLocalDescriptor::open(path, O_RDONLY)));
+  RACKPOOL_TRY(file.verify_state());
+  return std::move(file);
+}
+
+Result<PoolFile> PoolFile::read_header(const std::filesystem::path& path,
+                                       ProcessLocalDescriptor descriptor) {
   RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
   PoolHeader header;
   const std::string problem = find_header_problem(storage, header);

@@ -74,6 +74,10 @@ class PoolFile : public LockableFile {
   [[nodiscard]] static Result<PoolFile> open(const std::filesystem::path& path);
   // Validates only the header and the size, for a caller that verifies or repairs the contents.
   [[nodiscard]] static Result<PoolFile> open_unverified(const std::filesystem::path& path);
+  // As `open`, for a caller that neither writes nor locks the file.
+  [[nodiscard]] static Result<PoolFile> open_read_only(const std::filesystem::path& path);
+  // Fails with `io_error` if `path` cannot be opened because its file system is read-only.
+  [[nodiscard]] static Status check_file_system(const std::filesystem::path& path);
   // Whether the file or DAX device at `path` starts like a pool of any format version.
   [[nodiscard]] static bool has_magic_number(const std::filesystem::path& path);
 
@@ -123,6 +127,8 @@ class PoolFile : public LockableFile {
   [[nodiscard]] Status check_write_errors() const;
 
  private:
+  [[nodiscard]] static Result<PoolFile> read_header(const std::filesystem::path& path,
+                                                    ProcessLocalDescriptor descriptor);
   [[nodiscard]] Status verify_trailer() const;
 
   PoolFile(std::filesystem::path path, ProcessLocalDescriptor descriptor,
