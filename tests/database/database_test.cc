@@ -140,6 +140,58 @@ TEST_F(DatabaseTest, ADamagedCommitCountIsReportedAndWrittenAgain) {
   EXPECT_THAT(Database::open(path_, kSchema), FailsWith(ErrorCode::corrupt, "has lost commits"));
 }
 
+TEST_F(DatabaseTest, ARevertedPageIsReportedUntilTheCommitCountIsDeleted) {
+  ASSERT_THAT(insert_item(1, "old"), IsOk());
+  ASSERT_THAT(database_->purge_deleted_rows(), IsOk());
+  const std::string old_page = daemon::read_file(path_)->substr(4096, 4096);
+  for (const char* value : {"new", "newer"}) {
+    ASSERT_THAT(database_->execute("UPDATE items SET value = ?", {value}), IsOk());
+    ASSERT_THAT(database_->purge_deleted_rows(), IsOk());
+  }
+  database_.reset();
+  std::fstream(path_, std::ios::in | std::ios::out).seekp(4096) << old_page;
+  const auto schema = std::span(kSchema).first(1);
+  EXPECT_THAT(Database::open(path_, schema), FailsWith(ErrorCode::corrupt, "page 2"));
+  fs::remove(path_.native() + "-commits");
+  EXPECT_THAT(Database::open(path_, schema), IsOk());
+}
+
+TEST_F(DatabaseTest, APageMayReturnToAnEarlierVersionAcrossAnInterruptedCheckpoint) {
+  const auto schema = std::span(kSchema).first(1);
+  const auto set_value = [&](const char* value) {
+    ASSERT_THAT(database_->execute("REPLACE INTO items VALUES (1, ?)", {value}), IsOk());
+    ASSERT_THAT(database_->sync_commits(), IsOk());
+  };
+  const auto read_files = [&] {
+    std::array<std::string, 3> files;
+    for (std::size_t index = 0; const char* suffix : {"", "-wal", "-commits"})
+      files[index++] = *daemon::read_file(path_.native() + suffix);
+    return files;
+  };
+  for (const char* value : {"a", "b"}) {
+    set_value(value);
+    ASSERT_THAT(database_->purge_deleted_rows(), IsOk());
+  }
+  set_value("a");
+  const auto before = read_files();
+  ASSERT_THAT(database_->purge_deleted_rows(), IsOk());
+  const auto after = read_files();
+  const std::string without_first_page = before[0].substr(0, 4096) + after[0].substr(4096);
+  for (const auto& [file, log, count] :
+       {before, after, std::array{without_first_page, before[1], before[2]},
+        std::array{after[0], before[1], before[2]}, std::array{after[0], after[1], before[2]}}) {
+    database_.reset();
+    std::ofstream(path_) << file;
+    std::ofstream(path_.native() + "-wal") << log;
+    std::ofstream(path_.native() + "-commits") << count;
+    database_ = Database::open(path_, schema).value();
+    EXPECT_EQ(database_->query_rows("SELECT value FROM items")->at(0).at(0).bytes, "a");
+    ASSERT_THAT(database_->purge_deleted_rows(), IsOk());
+    database_.reset();
+    EXPECT_THAT(Database::open(path_, schema), IsOk());
+  }
+}
+
 TEST_F(DatabaseTest, TheCommitCountWrapsAround) {
   for (const char* count : {"2147483646", "-2"}) {
     ASSERT_THAT(database_->query_rows(std::string("PRAGMA application_id = ") + count), IsOk());

@@ -21,6 +21,8 @@ class CommitCountFile {
   [[nodiscard]] bool was_damaged() const { return was_damaged_; }
   // The count is durable on success. Only the first call needs free disk space.
   [[nodiscard]] Status write_count(std::uint32_t count);
+  // The count is in its first page.
+  [[nodiscard]] int get_descriptor() const { return file_.get(); }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
  private:

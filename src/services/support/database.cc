@@ -15,9 +15,6 @@ namespace {
 // Disk space that the log keeps allocated, so that about 100 pages can change on a full disk.
 constexpr off_t kPreallocatedLogBytes = 512 << 10;
 constexpr std::size_t kMaxLogBytes = 4 << 20;
-// From SQLite's file format, for its page size of 4 KiB.
-constexpr std::size_t kLogHeaderBytes = 32;
-constexpr std::size_t kLogFrameBytes = 24 + 4096;
 
 // In the exclusive locking mode, SQLite maps no file, so a disk error cannot raise SIGBUS.
 constexpr const char* kConnectionSettings = R"(
@@ -75,6 +72,7 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& pa
   const std::string log_path = path.native() + "-wal";
   database->log_file_ = FileDescriptor(::open(log_path.c_str(), O_RDWR | O_CLOEXEC));
   if (!database->log_file_) return make_system_error("cannot open " + log_path);
+  RACKPOOL_TRY(database->load_page_history());
   database->preallocate_log();
   return database;
 }
@@ -124,6 +122,21 @@ Status Database::load_commit_count() {
   const std::uint32_t durable_count = count_file_.get_count().value_or(commit_count_);
   if (static_cast<std::int32_t>(durable_count - commit_count_) <= 0) return {};
   return make_loss_error(concatenate("it has ", commit_count_, " of ", durable_count));
+}
+
+Status Database::load_page_history() {
+  database_file_ = FileDescriptor(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!database_file_) return make_system_error("cannot open " + path_.native());
+  page_history_ = std::make_unique<PageHistory>(database_file_.get(), log_file_.get(),
+                                                count_file_.get_descriptor());
+  const Result<std::uint32_t> page_number = page_history_->find_reverted_page();
+  if (!page_number) {
+    return make_error(
+        page_number.error().code,
+        concatenate("the database ", path_.native(), " failed: ", page_number.error().message));
+  }
+  if (*page_number == 0) return {};
+  return make_loss_error(concatenate("its page ", *page_number, " has an earlier version"));
 }
 
 Status Database::make_loss_error(std::string_view cause) const {
@@ -296,8 +309,12 @@ Status Database::checkpoint_log() {
   const std::lock_guard lock(mutex_);
   // A checkpoint copies frames without verifying them, so the disk must have all of them.
   RACKPOOL_TRY(sync_log());
+  const Status history_status = page_history_->begin_checkpoint();
   RACKPOOL_TRY(check_result(sqlite3_wal_checkpoint_v2(
       connection_, nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr)));
+  // A full or failing disk must not prevent the erasure of credentials. It only suspends the
+  // history.
+  if (history_status) std::ignore = page_history_->end_checkpoint(commit_count_);
   log_bytes_ = 0;
   checkpointed_commit_count_ = get_commit_count();
   preallocate_log();

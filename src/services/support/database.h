@@ -3,7 +3,8 @@
 // A commit survives a crash of the process at once, and a power loss after `sync_commits`. A power
 // loss discards only a suffix of the commits. Only the owner can read the files, and only one
 // Database can have them open. A damaged database is never replaced: calls fail with `corrupt`.
-// A database that lacks a commit for which `sync_commits` has succeeded does not open.
+// A database that lacks a commit for which `sync_commits` has succeeded does not open, and nor
+// does one with a page that the disk has reverted.
 #pragma once
 
 #include <concepts>
@@ -18,6 +19,7 @@
 #include "core/base/file_descriptor.h"
 #include "rackpool/result.h"
 #include "services/support/commit_count_file.h"
+#include "services/support/page_history.h"
 
 struct sqlite3;
 
@@ -84,6 +86,7 @@ class Database {
 
   [[nodiscard]] Status connect();
   [[nodiscard]] Status load_commit_count();
+  [[nodiscard]] Status load_page_history();
   [[nodiscard]] Status make_loss_error(std::string_view cause) const;
   [[nodiscard]] Status upgrade_schema(std::span<const char* const> schema_scripts);
   [[nodiscard]] Status run_script(const std::string& sql);
@@ -98,6 +101,8 @@ class Database {
   const std::filesystem::path path_;
   // SQLite's write-ahead log.
   FileDescriptor log_file_;
+  // It stays open, because closing it would release SQLite's lock.
+  FileDescriptor database_file_;
 
   // Guards the five members below. It precedes `mutex_` in lock order.
   std::mutex sync_mutex_;
@@ -121,6 +126,7 @@ class Database {
   std::uint32_t commit_count_ = 0;
   // Up to the end of the latest commit.
   std::size_t log_bytes_ = 0;
+  std::unique_ptr<PageHistory> page_history_;
 };
 
 }  // namespace rackpool

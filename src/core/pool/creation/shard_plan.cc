@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
+#include "core/fabric/pool_file/generation_record.h"
 #include "core/heap/segment_state.h"
 #include "core/pool/creation/initial_words.h"
 
@@ -62,6 +63,25 @@ Result<ShardMap> create_shard_map(const PoolOptions& options, std::uint32_t devi
   return plan_shards(layout, device_count);
 }
 
+namespace {
+
+// Makes the tokens of this machine's later pools exceed those of `map`, whatever its clock says.
+void record_token_bound(const ShardMap& map) {
+  // One second of the clock's tokens. A counter that issues more has run for over a day.
+  constexpr std::uint64_t kTokenMargin = 1'000'000'000;
+  const uid_t user_id = ::geteuid();
+  remove_obsolete_records(user_id);
+  // A pool in memory must not depend on a disk. All such records share a path that exists, so the
+  // one with the highest bound stays.
+  std::ignore = store_generation_record(user_id,
+                                        {.instance_id = map.geometry.pool_id,
+                                         .token_bound = read_token_floor(user_id) + kTokenMargin,
+                                         .pool_path = "/"},
+                                        /*is_durable=*/true);
+}
+
+}  // namespace
+
 Status fill_initial_memory(const ShardMap& map, ShardId shard, std::byte* memory) {
   RACKPOOL_ASSIGN(layout, Layout::parse(map.geometry));
   for (const WordFill& fill : make_initial_fills(layout)) {
@@ -76,6 +96,7 @@ Status fill_initial_memory(const ShardMap& map, ShardId shard, std::byte* memory
       offset = extent_end;
     }
   }
+  if (shard == kRootShard) record_token_bound(map);
   return {};
 }
 
