@@ -170,6 +170,37 @@ TEST_F(LineageTest, EmptyDeviceWithEarlierSettingsJoinsAGrownPoolAfterARestartOf
   wait_for_redundancy(rack);
 }
 
+TEST_F(LineageTest, SeedingBesideThePreviousReleaseBeginsNoBranch) {
+  rack.run_for(1s);
+  rack.store.replace_with_empty_store();
+  rack.store.holds_changes = true;
+  rack.run_for(2s);
+  rack.store.holds_changes = false;
+  // The first step may only read the store.
+  for (int step = 0; step < 2; ++step) {
+    RackView view = get_view(*rack.processes[0]);
+    get_checked(view.reports[1]).peer_process_ids.clear();
+    rack.processes[0]->controller.run_step(view);
+  }
+  EXPECT_EQ(rack.get_stored_map().encode_with_lineage(), rack.memories[1].map->encode());
+}
+
+TEST_F(LineageTest, RollingUpgradeKeepsTheKeyOfThePreviousRelease) {
+  rack.restart_device(0);
+  rack.run_for(200ms);
+  RackView view = get_view(*rack.processes[0]);
+  get_checked(view.reports[0]).has_adopted_map = false;
+  EXPECT_TRUE(has_store_key(view));
+  EXPECT_EQ(select_store_key_number(view), 0);
+  for (std::optional<DeviceReport>& report : view.reports)
+    get_checked(report).has_adopted_map = false;
+  EXPECT_FALSE(has_store_key(view));
+  EXPECT_NE(select_store_key_number(view), 0);
+  get_checked(view.reports[1]).peer_process_ids.clear();
+  EXPECT_TRUE(has_store_key(view));
+  EXPECT_EQ(select_store_key_number(view), 0);
+}
+
 class SharedClusterTest : public testing::Test {
  protected:
   void SetUp() override {
