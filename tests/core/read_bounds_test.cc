@@ -16,9 +16,10 @@ TEST_F(ReadBoundsTest, AtMost1024ValuesFollowAVisitThatEndsAResumedScan) {
   std::vector<PutCompletion> completions(kValueCount);
   ASSERT_EQ(session.wait_for_completions(completions), kValueCount);
 
-  // The first call finds the end of a step, and the second returns false just behind it.
+  // The first call finds the end of a step, and the second returns false just behind it. Steps
+  // reach their full size after about 4,000 values.
   for (std::uint64_t first_bucket = 0; first_bucket < 3000; first_bucket += 50) {
-    for (const int last_index : {600, 1200, 1800, 2400}) {
+    for (const int last_index : {5000, 8000}) {
       int visit_count = 0;
       const auto count_visits = [&](int max_count) {
         visit_count = 0;
