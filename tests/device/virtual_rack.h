@@ -10,6 +10,7 @@
 #include "core/base/errors.h"
 #include "core/pool/creation/shard_plan.h"
 #include "services/device/controller.h"
+#include "services/device/disk_monitor.h"
 #include "services/device/lineage_check.h"
 #include "services/device/redundancy_check.h"
 #include "services/device/store_key.h"
@@ -104,6 +105,17 @@ class VirtualProcess final : public ReplicaHost {
 
   void adopt_map(const ShardMap& map) override {
     if (!may_succeed(map, make_report())) return;
+    // ShardHost saves a map in which one of its heads loses a complete copy.
+    for (const auto& [shard, replica] : running) {
+      const ReplicaChain& chain = map.get_chain(shard);
+      if (is_disk_hung && chain.head.replica == replica.replica &&
+          std::ranges::any_of(map_->get_chain(shard).list_members(),
+                              [&](const ChainMember& member) {
+                                return member.exists() && !chain.has_member(member.replica);
+                              })) {
+        return;
+      }
+    }
     if (map_ && map_->geometry.pool_id != map.geometry.pool_id) running.clear();
     // As ShardHost::may_be_named.
     std::erase_if(saved_ids_, [&](ReplicaId id) {
@@ -150,6 +162,7 @@ class VirtualProcess final : public ReplicaHost {
   [[nodiscard]] DeviceReport make_report() const {
     DeviceReport report{
         .device = device_, .process_id = process_id_, .store_key_number = store_key_number};
+    disk_monitor.add_to_report(report);
     detector.add_to_report(report);
     controller.add_to_report(report);
     if (!map_) return report;
@@ -164,6 +177,20 @@ class VirtualProcess final : public ReplicaHost {
     return report;
   }
 
+  // Probes the disk as DeviceProcess does. A write completes once the disk has ceased to hang.
+  void run_disk_step(Duration step) {
+    disk_monitor.count_elapsed_time(step);
+    probe_delay_ -= step;
+    if (!is_writing_ && probe_delay_ <= Duration::zero()) {
+      probe_delay_ = kDiskProbeInterval;
+      is_writing_ = true;
+      disk_monitor.begin_write();
+    }
+    if (!is_disk_hung && std::exchange(is_writing_, false)) disk_monitor.end_write({});
+  }
+
+  DiskMonitor disk_monitor;
+  bool is_disk_hung = false;
   FailureDetector detector;
   Controller controller;
   std::map<ShardId, ReplicaReport> running;
@@ -184,6 +211,9 @@ class VirtualProcess final : public ReplicaHost {
   std::shared_ptr<const ShardMap> map_;
   std::uint64_t saved_version_;
   bool has_adopted_map_ = false;
+  // Each device has another phase.
+  Duration probe_delay_ = kDiskProbeInterval * (to_integer(device_) % 4) / 4;
+  bool is_writing_ = false;
   std::set<ReplicaId> saved_ids_;
 };
 
@@ -314,13 +344,19 @@ class VirtualRack {
   std::set<std::pair<std::uint32_t, std::uint32_t>> cut_links;
   // No node reaches them.
   std::set<std::uint32_t> isolated_devices;
+  // It reaches all devices.
+  bool has_polling_command = false;
   std::mt19937 random;
 
  private:
-  // Nodes poll every device while they wait, and otherwise use only members.
+  // Nodes poll every device while they wait, and otherwise use members and probe the others.
   [[nodiscard]] shard::NodeTraffic get_node_traffic(std::uint32_t id) const {
-    if (isolated_devices.contains(id)) return {};
-    return {!is_available_ || !processes[id]->running.empty(), is_available_ ? 0U : 1U};
+    const bool has_command_request = has_polling_command && step_count_ % 12 == 0;
+    if (isolated_devices.contains(id)) return {has_command_request};
+    const bool has_request =
+        !is_available_ || !processes[id]->running.empty() || step_count_ % 20 == 0;
+    const std::uint64_t poll_count = is_available_ ? 0 : 1;
+    return {has_request || has_command_request, poll_count, has_request, poll_count};
   }
   [[nodiscard]] bool is_running(std::uint32_t id) const {
     return processes[id] && !processes[id]->is_paused;
@@ -342,6 +378,7 @@ class VirtualRack {
 
   void run_controller(std::uint32_t id, VirtualProcess& process) {
     process.detector.count_elapsed_time(get_node_traffic(id));
+    process.run_disk_step(kStep);
     const RackView view = process.detector.get_view(process.make_report());
     for (std::uint32_t peer = 0; peer < view.get_device_count(); ++peer) {
       if (peer == id || (step_count_ + id + peer) % 2 != 0) continue;

@@ -5,8 +5,7 @@ import time
 
 import pytest
 
-from device_fixtures import (get_status, inject_device_fault, list_incarnations, start_devices,
-                             wait_for_repair)
+from device_fixtures import inject_device_fault, list_incarnations, start_devices, wait_for_repair
 from expected_failures import expect_promise, mark_known_issue
 from rack_driver import wait_until
 
@@ -15,21 +14,6 @@ pytestmark = pytest.mark.cores(2)
 
 def wait_for_put(rack):
     wait_until(lambda: rack.run_command("put", "key", input=b"", check=False).returncode == 0)
-
-
-@mark_known_issue("A new etcd cluster needs the map of every device.")
-def test_two_etcd_members_restart_while_another_device_is_down(make_rack):
-    rack = start_devices(make_rack, 4)
-    inject_device_fault(rack, "kill", 3)
-    wait_for_repair(rack, 3)
-    for kind in ("kill", "restart"):
-        for device in (0, 1):
-            inject_device_fault(rack, kind, device)
-    time.sleep(5)
-    has_recovered = any(device["reaches_etcd"] for device in get_status(rack)["devices"])
-    inject_device_fault(rack, "restart", 3)
-    wait_for_repair(rack, 4)
-    expect_promise(has_recovered, "etcd returned only with the last device")
 
 
 @mark_known_issue("A restored shard has lost the results of its requests.")

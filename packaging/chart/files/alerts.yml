@@ -107,7 +107,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "A shard has one copy or etcd lacks a member, so another failure can lose values or stop the pool"
+          summary: "A shard has one copy, or etcd or a disk is unhealthy, so another failure can lose values or stop the pool"
       - alert: RackPoolEtcdUnreachable
         expr: max by (job) (rackpool_pool_etcd_reachable) == 0
         for: 1m

@@ -193,7 +193,8 @@ bool Controller::handle_result(const RackView& view, const ShardMap* map,
 }
 
 std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
-  if (!view.has_all_reports() || view.is_drained(view.own_device) ||
+  const std::shared_ptr<const ShardMap> map = host_.get_map();
+  if (!has_reports_for_seed(view, map.get()) || view.is_drained(view.own_device) ||
       !view.is_identity_confirmed() ||
       has_report(view,
                  [&](const DeviceReport& report) {
@@ -203,7 +204,6 @@ std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
       select_newest_map(view) != view.own_device) {
     return std::nullopt;
   }
-  const std::shared_ptr<const ShardMap> map = host_.get_map();
   // After a power failure of all devices, only the maps on their disks are left.
   if (!map || !has_report(view, [](const DeviceReport& report) {
         return report.has_adopted_map || report.has_replicas();

@@ -7,7 +7,7 @@
 // 3. A store that is empty or outdated receives the newest map of all devices, but only after each
 //    device has read that same value from it. From that read on, a device adopts no map of a peer.
 //    So none can still learn of a newer one. See models/map_store.pml. A drained device is
-//    exempt, so no peer adopts its map.
+//    exempt, so no peer adopts its map. So is a silent one, if `has_reports_for_seed`.
 // 4. A proposal is announced in the device's report before its view is taken. It stays announced
 //    until the version has changed, so a device cancels one by storing the same chains again.
 // 5. A device adopts only a descendant of its map, which calls none of its replicas lost. Each

@@ -31,6 +31,10 @@ bool is_copying(const ReplicaChain& chain) {
   return chain.joiner.exists() || (chain.tail.exists() && !chain.is_tail_complete);
 }
 
+bool is_blocked_by_disk(const DeviceStatus& device) {
+  return device.is_serving && !device.disk_problem.empty();
+}
+
 // Calls `run_step` with each status that has a map, until it returns true.
 Status poll_pool(const PoolLocation& location, std::string_view stall_message,
                  const std::function<Result<bool>(const DeviceSetStatus&)>& run_step) {
@@ -45,7 +49,8 @@ Status poll_pool(const PoolLocation& location, std::string_view stall_message,
       if (is_done) return {};
       if (std::exchange(version, map.version) != map.version ||
           (status->is_available && std::ranges::any_of(map.chains, is_copying) &&
-           std::ranges::any_of(status->devices, &DeviceStatus::reaches_etcd))) {
+           std::ranges::any_of(status->devices, &DeviceStatus::reaches_etcd) &&
+           std::ranges::none_of(status->devices, is_blocked_by_disk))) {
         stall_time = {};
       }
     }

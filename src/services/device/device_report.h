@@ -28,6 +28,9 @@ struct EtcdGeneration {
   std::vector<std::uint64_t> founder_ids;
 };
 
+// See disk_monitor.h.
+enum class DiskState { healthy, suspect, failed };
+
 struct DeviceReport {
   DeviceId device{};
   // Of the first two devices' addresses, which no addition changes.
@@ -52,6 +55,9 @@ struct DeviceReport {
   bool has_space = true;
   // The memory that its machine has for further replicas.
   std::uint64_t available_bytes = 0;
+  DiskState disk_state = DiskState::healthy;
+  // Empty while the disk is healthy.
+  std::string disk_problem;
 
   // For how long each device has not responded to this one, by device id.
   std::vector<std::uint32_t> silence_ms;
@@ -61,8 +67,9 @@ struct DeviceReport {
   // The `process_id` in the latest response from each device's address, or 0. It is empty in a
   // report of release 0.3.0.
   std::vector<std::uint64_t> peer_process_ids;
-  // The sum of NodeTraffic::poll_count.
+  // The sums of those in NodeTraffic.
   std::uint64_t poll_count = 0;
+  std::uint64_t attached_poll_count = 0;
   // For how many periods in a row nodes have polled other devices, but sent nothing to this one.
   std::uint32_t unreached_period_count = 0;
   // Whether that has lasted too long. It ends with the next request of a node.
@@ -71,7 +78,8 @@ struct DeviceReport {
   // before `map_version`.
   std::uint64_t proposal_base_version = 0;
 
-  // Of the key and value that the last call to etcd returned, or 0 if it failed.
+  // Of the key and value that the last call to etcd returned, or 0 if it failed. Every call is a
+  // write.
   std::uint64_t store_digest = 0;
   // Selects the key in an operator's etcd. See store_key.h.
   std::uint64_t store_key_number = 0;
@@ -81,6 +89,10 @@ struct DeviceReport {
   bool is_etcd_member_current = false;
   // The devices of all voters, as that member listed them after its last successful read.
   std::set<std::uint32_t> etcd_voter_ids;
+  // See EtcdProcess::is_disk_full.
+  bool is_etcd_disk_full = false;
+  // How many members of this device have failed since one last answered.
+  std::uint32_t etcd_failure_count = 0;
 
   // Sets the fields that describe `map`, except for `has_adopted_map`.
   void set_map(const ShardMap& map);

@@ -10,6 +10,7 @@
 #include "core/fabric/transport/tcp/control_client.h"
 #include "core/pool/open_fabric.h"
 #include "services/device/etcd_program.h"
+#include "services/device/failure_detector.h"
 #include "services/device/redundancy_check.h"
 
 namespace rackpool::device {
@@ -94,14 +95,36 @@ std::optional<std::set<std::uint32_t>> list_etcd_voters(const ControlResponses& 
   return voter_ids;
 }
 
+// A device counts towards the majority even if its disk has failed.
+bool is_voting(const std::optional<ControlResponse>& response, const ShardMap& map) {
+  return response && response->report.has_adopted_map && !response->report.is_isolated &&
+         map.get_device_state(response->report.device) != DeviceState::drained;
+}
+
 // With a fourth voter, or one on a drained device, a removal is still to come.
-bool is_etcd_redundant(const std::set<std::uint32_t>& voter_ids,
-                       const std::vector<DeviceStatus>& devices) {
+bool is_etcd_redundant(const std::set<std::uint32_t>& voter_ids, const ControlResponses& responses,
+                       const ShardMap& map) {
   return voter_ids.size() == kEtcdMemberCount &&
          std::ranges::all_of(voter_ids, [&](std::uint32_t id) {
-           return id < devices.size() && devices[id].has_etcd_member && devices[id].is_serving &&
-                  devices[id].state != DeviceState::drained;
+           if (id >= responses.size() || !is_voting(responses[id], map)) return false;
+           const DeviceReport& report = get_checked(responses[id]).report;
+           return report.is_etcd_member_current && !report.is_etcd_disk_full;
          });
+}
+
+// Each surviving copy's device stores the map of a failover in etcd, and then on its disk.
+bool can_survivors_store_maps(const ControlResponses& responses, const ShardMap& map) {
+  const std::vector<std::size_t> member_counts = count_members(map);
+  std::uint32_t voter_count = 0;
+  for (std::uint32_t id = 0; id < map.device_count; ++id) {
+    const std::optional<ControlResponse>& response = responses[id];
+    voter_count += is_voting(response, map);
+    if (member_counts[id] != 0 && !(response && response->report.store_digest != 0 &&
+                                    response->report.disk_state == DiskState::healthy)) {
+      return false;
+    }
+  }
+  return voter_count >= kMinReplicatedDeviceCount;
 }
 
 }  // namespace
@@ -149,19 +172,26 @@ std::optional<DeviceSetStatus> query_devices(const PoolLocation& location, Durat
               report.store_digest != 0,
               report.available_bytes,
               report.pool_id != 0};
+    device.disk_problem =
+        report.is_etcd_disk_full ? "too little space for its etcd member" : report.disk_problem;
     status.address_digest = report.address_digest;
   }
   if (!status.map) return status;
   describe_shards(responses, *status.map, status);
   const std::optional<std::set<std::uint32_t>> voter_ids = list_etcd_voters(responses);
+  const std::vector<std::size_t> member_counts = count_members(*status.map);
   for (std::uint32_t id = 0; id < addresses.size(); ++id) {
     DeviceStatus& device = status.devices[id];
     device.state = status.map->devices[id].state;
+    if (const std::optional<ControlResponse>& response = responses[id];
+        response && response->report.disk_state == DiskState::failed && member_counts[id] == 0) {
+      device.is_serving = false;
+    }
     device.is_drained = device.state == DeviceState::drained &&
                         (!voter_ids || (!voter_ids->empty() && !voter_ids->contains(id)));
   }
-  status.is_redundant =
-      status.has_two_copies && (!voter_ids || is_etcd_redundant(*voter_ids, status.devices));
+  status.is_redundant = status.has_two_copies && can_survivors_store_maps(responses, *status.map) &&
+                        (!voter_ids || is_etcd_redundant(*voter_ids, responses, *status.map));
   status.is_settled = (addresses.size() < kMinReplicatedDeviceCount ? status.is_available
                                                                     : status.has_two_copies) &&
                       is_etcd_complete(responses, *status.map) &&

@@ -16,7 +16,8 @@ inline constexpr Duration kQueryTimeout = std::chrono::seconds(1);
 
 struct DeviceStatus {
   std::string address;
-  // Whether the device has responded, has the pool's map, and is reached by the nodes.
+  // Whether the device has responded, has the pool's map, is reached by the nodes, and has not lost
+  // its replicas because of its disk.
   bool is_serving = false;
   bool has_responded = false;
   std::uint32_t replica_count = 0;
@@ -30,6 +31,8 @@ struct DeviceStatus {
   // Whether `state` is `drained`, and a private etcd has no voter on the device. So it may be
   // stopped.
   bool is_drained = false;
+  // Empty while the device can save a map, and its etcd member has space.
+  std::string disk_problem;
 
   // A drained device may be stopped, and then has not failed.
   [[nodiscard]] std::string_view get_state_name() const {
@@ -46,7 +49,9 @@ struct DeviceSetStatus {
   // Whether, in addition, every shard has two complete copies, and no earlier fault can still
   // remove one. The confirmation takes two heartbeats, and at most kQueryTimeout.
   bool has_two_copies = false;
-  // Whether, in addition, a private etcd keeps its quorum if any one device fails.
+  // Whether, in addition, a failover would succeed if any one device failed: the devices and a
+  // private etcd would keep their majority, and each device with a replica writes to etcd and to
+  // its disk.
   bool is_redundant = false;
   // Whether, in addition to `is_available`, the devices have nothing left to repair: the shards
   // have two copies if they can, etcd has all its members, and every serving device reaches it.

@@ -64,6 +64,8 @@ EtcdClient::EtcdClient(EtcdCredentials credentials)
   curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
   // A timeout then closes the connection, instead of leaving later requests behind lost packets.
   curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  // A replaced machine can have another IP address. The default is 60 s.
+  curl_easy_setopt(curl, CURLOPT_DNS_CACHE_TIMEOUT, 1L);
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, handle_->error_text.data());
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_response);
   if (!credentials_.authority_file.empty()) {
@@ -124,12 +126,26 @@ Result<std::string> EtcdClient::load_value(const std::string& key) {
 Result<std::string> EtcdClient::compare_and_swap(const std::string& key,
                                                  const std::string& expected_value,
                                                  const std::string& new_value) {
-  const std::string encoded_key = encode_base64(key);
   // A comparison of values fails for a missing key.
-  json comparison = expected_value.empty()
-                        ? json{{"target", "CREATE"}, {"create_revision", 0}}
-                        : json{{"target", "VALUE"}, {"value", encode_base64(expected_value)}};
-  comparison.update({{"key", encoded_key}, {"result", "EQUAL"}});
+  return put_if(key,
+                expected_value.empty()
+                    ? json{{"target", "CREATE"}, {"result", "EQUAL"}, {"create_revision", 0}}
+                    : json{{"target", "VALUE"},
+                           {"result", "EQUAL"},
+                           {"value", encode_base64(expected_value)}},
+                new_value);
+}
+
+// No revision is negative. etcd checks its quota and commits the transaction to its log before it
+// evaluates the comparison.
+Result<std::string> EtcdClient::load_writable_value(const std::string& key) {
+  return put_if(key, {{"target", "CREATE"}, {"result", "LESS"}, {"create_revision", 0}}, "probe");
+}
+
+Result<std::string> EtcdClient::put_if(const std::string& key, json comparison,
+                                       const std::string& new_value) {
+  const std::string encoded_key = encode_base64(key);
+  comparison["key"] = encoded_key;
   const json put{{"request_put", {{"key", encoded_key}, {"value", encode_base64(new_value)}}}};
   const json range{{"request_range", {{"key", encoded_key}}}};
   return call_method("kv/txn",

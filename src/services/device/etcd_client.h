@@ -45,6 +45,10 @@ class EtcdClient {
                                                      const std::string& expected_value,
                                                      const std::string& new_value);
 
+  // As `load_value`, but fails unless the cluster would also store a value at `key`. It creates no
+  // revision.
+  [[nodiscard]] Result<std::string> load_writable_value(const std::string& key);
+
   // Succeeds if the endpoint serves requests, also as a learner.
   [[nodiscard]] Status check_endpoint();
   // The list of one member, which may be outdated.
@@ -62,6 +66,9 @@ class EtcdClient {
   template <typename Parser>
   auto call_method(std::string_view path, const nlohmann::json& request, Parser parse_response)
       -> Result<decltype(parse_response(request))>;
+  // Stores `new_value` if `comparison` holds for `key`, and returns the key's value afterwards.
+  [[nodiscard]] Result<std::string> put_if(const std::string& key, nlohmann::json comparison,
+                                           const std::string& new_value);
   [[nodiscard]] Result<std::string> post_text(const std::string& url, const std::string& body);
 
   EtcdCredentials credentials_;

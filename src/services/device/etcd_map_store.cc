@@ -22,7 +22,7 @@ Result<std::string> EtcdMapStore::prepare_call(const RackView& view) {
 
 Result<StoredValue> EtcdMapStore::load_value(const RackView& view) {
   RACKPOOL_ASSIGN(key, prepare_call(view));
-  RACKPOOL_ASSIGN(bytes, client_.load_value(key));
+  RACKPOOL_ASSIGN(bytes, client_.load_writable_value(key));
   return StoredValue{std::move(key), std::move(bytes)};
 }
 

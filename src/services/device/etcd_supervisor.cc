@@ -6,12 +6,11 @@
 #include <csignal>
 
 #include "core/base/errors.h"
+#include "services/device/lineage_check.h"
 #include "services/device/store_key.h"
 
 namespace rackpool::device {
 namespace {
-
-namespace fs = std::filesystem;
 
 // A device that restarts within this time replaces its own member.
 constexpr Duration kMemberFailureTimeout = std::chrono::seconds(1);
@@ -29,11 +28,23 @@ std::size_t count_reports(const RackView& view, Predicate predicate) {
   });
 }
 
+// Spares whose members fail take turns.
 bool is_first_spare(const RackView& view) {
+  const auto get_rank = [](const DeviceReport& report) {
+    return std::tuple(report.etcd_failure_count, report.disk_state == DiskState::failed,
+                      report.device);
+  };
   return count_reports(view, [&](const DeviceReport& report) {
-           return report.device < view.own_device && !report.has_etcd_member &&
+           return get_rank(report) < get_rank(view.get_own_report()) && !report.has_etcd_member &&
                   !view.is_drained(report.device);
          }) == 0;
+}
+
+// The first that has a report and is not drained.
+DeviceId find_first_responding_device(const RackView& view) {
+  std::uint32_t id = 0;
+  while (id < view.get_device_count() && (!view.reports[id] || view.is_drained(DeviceId{id}))) ++id;
+  return DeviceId{id};
 }
 
 std::size_t count_voters(const std::vector<EtcdMember>& members) {
@@ -59,7 +70,6 @@ std::vector<std::string> make_arguments(const EtcdSupervisorOptions& options,
   }
   std::vector<std::string> arguments{
       options.program, "--name=" + own_name, "--initial-cluster=" + cluster,
-      "--data-dir=" + (options.directory / "data").native(),
       "--listen-client-urls=" + options.listen_address.get_etcd_client_url(),
       "--listen-peer-urls=" + options.listen_address.get_etcd_peer_url(),
       "--advertise-client-urls=" +
@@ -72,7 +82,7 @@ std::vector<std::string> make_arguments(const EtcdSupervisorOptions& options,
       "--strict-reconfig-check=false",
       // A machine's source address need not be the one that it listens on.
       "--experimental-peer-skip-client-san-verification", "--auto-compaction-mode=revision",
-      "--auto-compaction-retention=100", "--snapshot-count=10000", "--logger=zap",
+      "--auto-compaction-retention=100", "--snapshot-count=10000", "--max-wals=1", "--logger=zap",
       "--log-level=error"};
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.insert(arguments.end(),
@@ -82,27 +92,6 @@ std::vector<std::string> make_arguments(const EtcdSupervisorOptions& options,
                       prefix + "key-file=" + options.credentials.identity_file.native()});
   }
   return arguments;
-}
-
-// The member gets no variable of this process, since etcd reads ETCD_* and the proxy settings.
-Result<ChildProcess> spawn_member(const std::vector<std::string>& arguments,
-                                  const fs::path& log_path) {
-  const FileDescriptor log(
-      ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!log) return make_system_error(concatenate("cannot create ", log_path));
-  std::vector<char*> argument_vector;
-  argument_vector.reserve(arguments.size() + 1);
-  for (const std::string& argument : arguments)
-    argument_vector.push_back(const_cast<char*>(argument.c_str()));
-  argument_vector.push_back(nullptr);
-  std::string thread_limit = "GOMAXPROCS=2";
-  const std::array<char*, 2> environment{thread_limit.data(), nullptr};
-  return ChildProcess::fork([&] {
-    ::dup2(log.get(), STDOUT_FILENO);
-    ::dup2(log.get(), STDERR_FILENO);
-    ::close_range(kFirstInheritedDescriptor, ~0U, 0);
-    ::execve(argument_vector[0], argument_vector.data(), environment.data());
-  });
 }
 
 }  // namespace
@@ -147,6 +136,8 @@ void EtcdSupervisor::add_to_report(DeviceReport& report) const {
   report.has_etcd_member = member_ && !learner_id_;
   report.is_etcd_member_current = member_ && is_member_current_;
   if (member_) report.etcd_voter_ids = voter_ids_;
+  report.is_etcd_disk_full = member_ && is_disk_full_;
+  report.etcd_failure_count = failure_count_.load();
 }
 
 void EtcdSupervisor::set_paused(bool is_paused) {
@@ -156,27 +147,25 @@ void EtcdSupervisor::set_paused(bool is_paused) {
 }
 
 void EtcdSupervisor::stop_member() {
-  ChildProcess member;
+  EtcdProcess member;
   const std::lock_guard lock(mutex_);
   std::swap(member, member_);
 }
 
 Status EtcdSupervisor::start_member(const std::vector<std::string>& peer_urls,
                                     std::optional<std::string> learner_id) {
-  std::error_code error;
-  fs::remove_all(options_.directory / "data", error);
-  if (error) {
-    return make_error(
-        ErrorCode::io_error,
-        concatenate("cannot remove ", options_.directory / "data", ": ", error.message()));
-  }
   std::vector<std::string> arguments = make_arguments(options_, peer_urls, own_peer_url_);
   arguments.push_back(concatenate("--initial-cluster-token=", generation_.number));
   arguments.push_back(concatenate("--initial-cluster-state=", learner_id ? "existing" : "new"));
-  RACKPOOL_ASSIGN(member, spawn_member(arguments, options_.directory / "etcd.log"));
+  Result<EtcdProcess> member =
+      EtcdProcess::start(std::move(arguments), options_.directory / "data");
+  if (!member) {
+    ++failure_count_;
+    return tl::unexpected(member.error());
+  }
   spdlog::info("started an etcd member of generation {:x}", generation_.number);
   const std::lock_guard lock(mutex_);
-  member_ = std::move(member);
+  member_ = std::move(*member);
   learner_id_ = std::move(learner_id);
   is_member_current_ = has_member_answered_ = false;
   voter_ids_.clear();
@@ -205,14 +194,14 @@ void EtcdSupervisor::adopt_generation(const RackView& view, const EtcdGeneration
     spdlog::error("cannot start etcd: {}", status.error().message);
 }
 
-void EtcdSupervisor::declare_generation_if_needed(const RackView& view) {
+void EtcdSupervisor::declare_generation_if_needed(const RackView& view, const ShardMap* map) {
   const TimePoint now = clock_.get_time();
   if (count_reports(view, [](const DeviceReport& report) { return report.store_digest != 0; })) {
     progress_time_ = now;
     declaration_count_ = 0;
     return;
   }
-  if (!view.has_all_reports()) {
+  if (!has_reports_for_seed(view, map)) {
     progress_time_ = now;
     return;
   }
@@ -226,7 +215,7 @@ void EtcdSupervisor::declare_generation_if_needed(const RackView& view) {
   EtcdGeneration generation{create_store_number(view)};
   for (std::uint32_t id = 0, count = 0; id < view.get_device_count() && count < kEtcdMemberCount;
        ++id) {
-    const bool is_founder = !view.is_drained(DeviceId{id});
+    const bool is_founder = view.reports[id] && !view.is_drained(DeviceId{id});
     generation.founder_ids.push_back(is_founder ? get_checked(view.reports[id]).process_id : 0);
     count += is_founder;
   }
@@ -354,10 +343,15 @@ void EtcdSupervisor::check_member(const RackView& view) {
     member_time_ = now;
   }
   has_member_answered_ |= is_current;
-  if (now - member_time_ >= (has_member_answered_ ? kStaleMemberTimeout : kQuorumTimeout))
+  if (is_current) failure_count_.store(0);
+  const bool is_disk_full = member_.is_disk_full();
+  if (now - member_time_ >= (has_member_answered_ ? kStaleMemberTimeout : kQuorumTimeout)) {
+    ++failure_count_;
     stop_member();
+  }
   {
     const std::lock_guard lock(mutex_);
+    is_disk_full_ = is_disk_full;
     is_member_current_ = is_current;
     if (!is_current) return;
     learner_id_.reset();
@@ -371,12 +365,15 @@ void EtcdSupervisor::check_member(const RackView& view) {
   remove_fourth_voter(view, *members);
 }
 
-void EtcdSupervisor::run_step(const RackView& view, std::vector<DeviceAddress> addresses) {
+void EtcdSupervisor::run_step(const RackView& view, const ShardMap* map,
+                              std::vector<DeviceAddress> addresses) {
   options_.addresses = std::move(addresses);
   if (const std::lock_guard lock(mutex_); is_paused_) {
     return;
-  } else if (member_ && member_.try_reap()) {
-    spdlog::warn("the etcd member has exited; see {}", (options_.directory / "etcd.log").native());
+  } else if (const std::optional<std::string> output =
+                 member_ ? member_.try_reap() : std::nullopt) {
+    spdlog::warn("the etcd member has exited; its last output: {:?}", *output);
+    ++failure_count_;
     next_join_time_ = clock_.get_time() + kJoinInterval;
   }
   for (const std::optional<DeviceReport>& report : view.reports) {
@@ -388,9 +385,10 @@ void EtcdSupervisor::run_step(const RackView& view, std::vector<DeviceAddress> a
     }
   }
   const bool is_identity_confirmed = view.omit_drained_peers().is_identity_confirmed();
-  if (!is_identity_confirmed) progress_time_ = clock_.get_time();
-  if (is_identity_confirmed && view.own_device == view.find_first_device())
-    declare_generation_if_needed(view);
+  if (is_identity_confirmed && view.own_device == find_first_responding_device(view))
+    declare_generation_if_needed(view, map);
+  else
+    progress_time_ = clock_.get_time();
   const bool has_peer_listed_other_voters =
       count_reports(view, [&](const DeviceReport& report) {
         return report.is_etcd_member_current && report.etcd_voter_ids != voter_ids_;

@@ -4,7 +4,7 @@
 // 1. A member starts empty, and under an id that has never run. So none votes from an old disk.
 // 2. While the cluster has a quorum, a device without a member replaces its own previous member, or
 //    that of a silent or drained device.
-// 3. Otherwise the first device declares a new generation, which needs a report of every device.
+// 3. Otherwise the first device declares a new generation, which needs `has_reports_for_seed`.
 //    Each generation has its own key, which the controller fills from the devices' own maps.
 // 4. A member joins as a learner, of which etcd allows one. So no other voter is added between the
 //    addition of that learner and its promotion.
@@ -14,9 +14,9 @@
 #pragma once
 
 #include "services/device/etcd_client.h"
+#include "services/device/etcd_process.h"
 #include "services/device/etcd_program.h"
 #include "services/device/failure_detector.h"
-#include "services/support/process.h"
 
 namespace rackpool::device {
 
@@ -40,7 +40,7 @@ struct EtcdSupervisorOptions {
   DeviceId own_device{};
   // Its host is an IP address.
   DeviceAddress listen_address;
-  // For the member's data and log.
+  // For the member's data, unless that is in memory.
   std::filesystem::path directory;
   EtcdCredentials credentials;
 };
@@ -51,8 +51,8 @@ class EtcdSupervisor {
  public:
   EtcdSupervisor(EtcdSupervisorOptions options, Clock& clock);
 
-  // `addresses` has one for each device of `view`.
-  void run_step(const RackView& view, std::vector<DeviceAddress> addresses);
+  // `addresses` has one for each device of `view`. `map` is the device's, or null.
+  void run_step(const RackView& view, const ShardMap* map, std::vector<DeviceAddress> addresses);
   // Sets `generation` and the fields of the etcd member. A learner is not reported.
   void add_to_report(DeviceReport& report) const;
   // Stops or continues the member, for an injected cut.
@@ -60,7 +60,7 @@ class EtcdSupervisor {
 
  private:
   void adopt_generation(const RackView& view, const EtcdGeneration& generation);
-  void declare_generation_if_needed(const RackView& view);
+  void declare_generation_if_needed(const RackView& view, const ShardMap* map);
   void check_member(const RackView& view);
   void remove_fourth_voter(const RackView& view, const std::vector<EtcdMember>& members);
   [[nodiscard]] Status join_cluster(const RackView& view);
@@ -98,13 +98,15 @@ class EtcdSupervisor {
   unsigned declaration_count_ = 0;
   // The voter that `member_` must remove, if it has joined as the fourth.
   std::optional<EtcdMember> predecessor_;
+  std::atomic<std::uint32_t> failure_count_{0};
   // Only the thread of `run_step` changes the following fields, except for `is_paused_`.
   mutable std::mutex mutex_;
   EtcdGeneration generation_;
-  ChildProcess member_;
+  EtcdProcess member_;
   // The id of `member_`, until it has answered as a voter.
   std::optional<std::string> learner_id_;
   bool is_member_current_ = false;
+  bool is_disk_full_ = false;
   std::set<std::uint32_t> voter_ids_;
   bool is_paused_ = false;
 };

@@ -62,6 +62,22 @@ bool exclude_worst_device(const RackView& view, const std::vector<std::size_t>& 
   return true;
 }
 
+// Whether each shard with a member on `device` has a complete copy whose device can save the map
+// that removes this member.
+bool has_healthy_copies(const RackView& view, const ShardMap& map, const std::vector<bool>& is_live,
+                        DeviceId device) {
+  return std::ranges::all_of(map.chains, [&](const ReplicaChain& chain) {
+    return chain.is_lost || !chain.has_member_on(device) ||
+           std::ranges::any_of(chain.list_members(), [&](const ChainMember& member) {
+             if (!member.exists() || !chain.is_complete_member(member.replica)) return false;
+             const std::optional<DeviceReport>& report = view.get_report(member.device);
+             return is_live[to_integer(member.device)] &&
+                    view.has_disk_state(member.device, DiskState::healthy) &&
+                    get_checked(report).find_replica(member.replica) != nullptr;
+           });
+  });
+}
+
 }  // namespace
 
 std::vector<std::size_t> count_members(const ShardMap& map) {
@@ -137,6 +153,17 @@ std::optional<std::vector<bool>> select_live_devices(const RackView& view, const
   for (std::size_t device = 0; device < is_live.size(); ++device)
     voter_count += is_live[device] || member_counts[device] != 0;
   const std::size_t live_count = std::ranges::count(is_live, true);
+  // Without another healthy disk, a device without replicas must still take second copies.
+  const bool has_healthy_disk =
+      std::ranges::any_of(view.reports, [](const std::optional<DeviceReport>& report) {
+        return report && report->disk_state == DiskState::healthy;
+      });
+  for (std::uint32_t id = 0; has_healthy_disk && id < is_live.size(); ++id) {
+    if (view.has_disk_state(DeviceId{id}, DiskState::failed) &&
+        has_healthy_copies(view, map, is_live, DeviceId{id})) {
+      is_live[id] = false;
+    }
+  }
   if (!is_live[to_integer(view.own_device)] || 2 * live_count <= voter_count) return std::nullopt;
   return is_live;
 }
@@ -161,12 +188,16 @@ void FailureDetector::count_elapsed_time(const shard::NodeTraffic& traffic) {
   peers_[to_integer(own_device_)].silence = {};
   poll_count_ += traffic.poll_count;
   if (traffic.has_request) isolation_ = {};
-  update_isolation(step);
+  attached_poll_count_ += traffic.attached_poll_count;
+  if (traffic.has_attached_request) attached_isolation_ = {};
+  update_isolation(isolation_, step);
+  update_isolation(attached_isolation_, step);
+  // The exclusion ends the polls, and the periods of the two are not aligned.
+  attached_isolation_.is_isolated |= isolation_.is_isolated && attached_isolation_.period_count > 1;
 }
 
 // One link's rotation must have passed this device twice.
-void FailureDetector::update_isolation(Duration step) {
-  Isolation& state = isolation_;
+void FailureDetector::update_isolation(Isolation& state, Duration step) const {
   state.period_time += step;
   if (state.period_time < kIsolationPeriod) return;
   state.period_time = {};
@@ -209,6 +240,9 @@ Status FailureDetector::record_response(std::uint64_t heartbeat_number, DeviceRe
   known_device_count_ = std::max(known_device_count_, report.device_states.size());
   if (peer.report && report.poll_count > peer.report->poll_count)
     isolation_.period_poll_count += report.poll_count - peer.report->poll_count;
+  if (peer.report && report.attached_poll_count > peer.report->attached_poll_count)
+    attached_isolation_.period_poll_count +=
+        report.attached_poll_count - peer.report->attached_poll_count;
   const bool is_first_report = !peer.report || peer.report->process_id != report.process_id;
   const std::uint64_t confirmation_heartbeat = is_first_report || report.names_process(own_report)
                                                    ? report.heartbeat_count
@@ -221,8 +255,10 @@ void FailureDetector::add_to_report(DeviceReport& report) const {
   const std::lock_guard lock(mutex_);
   report.heartbeat_count = heartbeat_count_;
   report.poll_count = poll_count_;
-  report.unreached_period_count = isolation_.period_count;
-  report.is_isolated = isolation_.is_isolated;
+  report.attached_poll_count = attached_poll_count_;
+  report.unreached_period_count =
+      std::max(isolation_.period_count, attached_isolation_.period_count);
+  report.is_isolated = isolation_.is_isolated || attached_isolation_.is_isolated;
   for (const Peer& peer : peers_) {
     report.silence_ms.push_back(peer.silence / std::chrono::milliseconds(1));
     report.answered_heartbeats.push_back(peer.answered_heartbeat);

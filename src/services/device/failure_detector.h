@@ -36,6 +36,11 @@ struct RackView {
   [[nodiscard]] const DeviceReport& get_own_report() const {
     return get_checked(get_report(own_device));
   }
+  // False without a report.
+  [[nodiscard]] bool has_disk_state(DeviceId device, DiskState state) const {
+    const std::optional<DeviceReport>& report = get_report(device);
+    return report && report->disk_state == state;
+  }
   // By the adopted map, or else by the newest that a report names. No device waits for such a one.
   [[nodiscard]] bool is_drained(DeviceId device) const;
   [[nodiscard]] RackView omit_drained_peers() const;
@@ -56,7 +61,8 @@ struct RackView {
 
 // Returns, by device id, which devices have not failed. All of them reach each other, and devices
 // with the same reports get the same result. Returns nullopt unless they include `view.own_device`
-// and are a majority of themselves and the devices that `map` uses.
+// and are a majority of themselves and the devices that `map` uses. A device whose disk has failed
+// counts towards that majority, and has failed itself while healthy devices have all its shards.
 [[nodiscard]] std::optional<std::vector<bool>> select_live_devices(const RackView& view,
                                                                    const ShardMap& map);
 
@@ -103,7 +109,7 @@ class FailureDetector {
     bool is_isolated = false;
   };
 
-  void update_isolation(Duration step);
+  void update_isolation(Isolation& state, Duration step) const;
   [[nodiscard]] Status check_report(const DeviceReport& report,
                                     const DeviceReport& own_report) const;
 
@@ -114,7 +120,11 @@ class FailureDetector {
   TimePoint last_count_time_;
   std::uint64_t heartbeat_count_ = 0;
   std::uint64_t poll_count_ = 0;
+  std::uint64_t attached_poll_count_ = 0;
+  // The first counts all traffic, so that a rack without attached nodes fails over too. The second
+  // counts only theirs, so that a command on another machine hides no failure.
   Isolation isolation_;
+  Isolation attached_isolation_;
   std::size_t known_device_count_ = listed_device_count_;
   std::vector<Peer> peers_;
 };

@@ -7,6 +7,9 @@
 namespace rackpool::device {
 namespace {
 
+// A device that is only starting may have announced a replica that no other device knows of.
+constexpr Duration kSeedDelay = std::chrono::seconds(2);
+
 bool has_lost_replica(const DeviceReport& successor, const DeviceReport& report) {
   return !RACKPOOL_MUTANT(accept_loss_of_own_replica) &&
          std::ranges::any_of(successor.lost_replicas, [&](ReplicaId replica) {
@@ -22,6 +25,18 @@ bool has_all_responses(const RackView& view) {
       merged_view.reports[to_integer(report.device)] = report;
   }
   return merged_view.has_all_reports();
+}
+
+// A device's map is part of its memory, and a device reports no memory that it knows to be old.
+bool has_kept_memory(const RackView& view, const ReplicaChain& chain, const ChainMember& member) {
+  if (to_integer(member.device) >= view.get_device_count()) return false;
+  const std::optional<DeviceReport>& report = view.get_report(member.device);
+  if (!report) return false;
+  // A device discards a saved replica that is incomplete.
+  return report->find_replica(member.replica) != nullptr ||
+         report->find_saved_replica(member.replica) != nullptr ||
+         (!chain.is_complete_member(member.replica) && !report->saved_replicas.empty()) ||
+         RACKPOOL_MUTANT(seed_without_memory_of_members);
 }
 
 }  // namespace
@@ -68,6 +83,26 @@ bool should_forget_map(const RackView& view) {
     if (report.has_adopted_map && report.has_replicas()) return true;
     return !own_report.get_map_position().has_common_branch(report.get_map_position()) &&
            has_all_responses(view) && (report.has_replicas() || report.device < view.own_device);
+  });
+}
+
+bool has_reports_for_seed(const RackView& view, const ShardMap* map) {
+  if (view.has_all_reports()) return true;
+  if (map == nullptr || !view.conflicting_reports.empty()) return false;
+  for (std::uint32_t id = 0; id < view.get_device_count(); ++id) {
+    if (view.is_drained(DeviceId{id})) continue;
+    // Without a new branch, which release 0.3.0 cannot decode, a later map could replace the seed.
+    const std::optional<DeviceReport>& report = view.reports[id];
+    if (report ? report->is_from_previous_release() || !may_succeed(*map, *report)
+               : std::chrono::milliseconds(view.get_own_report().silence_ms.at(id)) < kSeedDelay) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(map->chains, [&](const ReplicaChain& chain) {
+    return chain.term != 0 && !chain.is_lost &&
+           std::ranges::all_of(chain.list_members(), [&](const ChainMember& member) {
+             return !member.exists() || has_kept_memory(view, chain, member);
+           });
   });
 }
 

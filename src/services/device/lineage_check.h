@@ -24,4 +24,9 @@ namespace rackpool::device {
 // For example "the map of pool 1f3a, branch 77c0".
 [[nodiscard]] std::string describe_map(const DeviceReport& report);
 
+// Whether no device without a report in `view` can have served under a later map than `map`, which
+// is this device's or null. A shard's later term serves only after a member of its term in `map`
+// has adopted a later map. So it suffices that all those members report, with their memory.
+[[nodiscard]] bool has_reports_for_seed(const RackView& view, const ShardMap* map);
+
 }  // namespace rackpool::device

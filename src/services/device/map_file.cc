@@ -35,9 +35,11 @@ std::optional<ShardMap> MapFile::get_map() const {
   return map_;
 }
 
-Status MapFile::save_map(const ShardMap& map) {
+Status MapFile::save_map(const ShardMap& new_map) {
   const std::lock_guard lock(mutex_);
-  if (is_synced_ && map_ && map_->get_position().descends_from(map.get_position())) return {};
+  const bool is_outdated = map_ && map_->get_position().descends_from(new_map.get_position());
+  if (is_synced_ && is_outdated) return {};
+  const ShardMap map = is_outdated ? *map_ : new_map;
   if (std::error_code error; !map_ || file_size(path_, error) != 2 * kSlotBytes)
     RACKPOOL_TRY(replace_file(path_, std::string(2 * kSlotBytes, '\0'), Durability::power_loss));
   else if (!is_synced_)
@@ -46,15 +48,28 @@ Status MapFile::save_map(const ShardMap& map) {
   std::vector<std::byte> slot;
   shard::append_value(slot, SlotHeader{sequence_ + 1, encoded_map.size()});
   slot.insert(slot.end(), encoded_map.begin(), encoded_map.end());
-  RACKPOOL_ASSERT(slot.size() <= kSlotBytes);
-  const FileDescriptor file(::open(path_.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
-  const auto offset = static_cast<off_t>((sequence_ + 1) % 2 * kSlotBytes);
-  if (!file || ::pwrite(file.get(), slot.data(), slot.size(), offset) != std::ssize(slot))
-    return make_system_error(concatenate("cannot write ", path_));
+  RACKPOOL_ASSERT(slot.size() < kSlotBytes);
+  RACKPOOL_TRY(write_bytes(slot, (sequence_ + 1) % 2 * kSlotBytes));
   map_ = map;
   ++sequence_;
   is_synced_ = true;
   return {};
+}
+
+Status MapFile::probe_disk() {
+  Status status = write_bytes(std::array<std::byte, 1>{}, 2 * kSlotBytes - 1);
+  if (status) return status;
+  const std::lock_guard lock(mutex_);
+  is_synced_ = false;
+  return status;
+}
+
+Status MapFile::write_bytes(Bytes bytes, std::size_t offset) const {
+  const FileDescriptor file(::open(path_.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
+  if (file && ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
+                  std::ssize(bytes))
+    return {};
+  return make_system_error(concatenate("cannot write ", path_));
 }
 
 }  // namespace rackpool::device

@@ -21,8 +21,13 @@ class MapFile {
   [[nodiscard]] std::optional<ShardMap> get_map() const;
   // On success, `map` or a later one of its pool survives a power failure.
   [[nodiscard]] Status save_map(const ShardMap& map);
+  // Writes one unused byte as `save_map` writes a map, without delaying that. If it fails, the next
+  // `save_map` writes again.
+  [[nodiscard]] Status probe_disk();
 
  private:
+  [[nodiscard]] Status write_bytes(Bytes bytes, std::size_t offset) const;
+
   const std::filesystem::path path_;
   mutable std::mutex mutex_;
   std::optional<ShardMap> map_;

@@ -40,9 +40,10 @@ bool MapPlanner::is_only_process(DeviceId device) const {
 
 // Only the survivor knows that it has outlived `member`. If both fail at about the same time,
 // neither is removed, so that the memory of either can restore the shard. RedundancyCheck relies on
-// it too.
+// it too. A survivor that cannot save the map would refuse it, and all later ones.
 bool MapPlanner::should_remove(const ChainMember& member, const ChainMember& survivor) const {
   return member.exists() && survivor.device == view_.own_device && is_running(survivor) &&
+         !view_.has_disk_state(survivor.device, DiskState::failed) &&
          (!is_live_[to_integer(member.device)] || has_ended(member));
 }
 
@@ -98,6 +99,7 @@ ShardMap MapPlanner::apply_observations() const {
         (reports_copy(chain.head) || reports_copy(chain.tail))) {
       std::ignore = next.complete_tail(shard, chain.term);
     } else if (staying.device == view_.own_device && is_running(staying) &&
+               view_.has_disk_state(staying.device, DiskState::healthy) &&
                reports_copy(chain.joiner)) {
       std::ignore = next.finish_move(shard, chain.term);
     } else if (should_remove(chain.tail, chain.head)) {
@@ -171,6 +173,9 @@ std::optional<ReplicaPlan> MapPlanner::plan_move() const {
   if (!move) return std::nullopt;
   const ReplicaChain& chain = map_.get_chain(move->shard);
   if (!is_running(chain.head) || !is_running(chain.tail)) return std::nullopt;
+  for (const DeviceId device : {chain.head.device, chain.tail.device, view_.own_device}) {
+    if (!view_.has_disk_state(device, DiskState::healthy)) return std::nullopt;
+  }
   return ReplicaPlan{move->shard, ReplicaPlan::Role::joiner, move->leaving};
 }
 

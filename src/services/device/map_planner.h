@@ -55,8 +55,7 @@ class MapPlanner {
 };
 
 // Returns the device that must seed an empty or outdated store: the first whose map may replace
-// those of all others. Returns nullopt if the maps contradict each other. Every device has a report
-// in `view`.
+// those of all others. Returns nullopt if the maps contradict each other.
 [[nodiscard]] std::optional<DeviceId> select_newest_map(const RackView& view);
 
 }  // namespace rackpool::device

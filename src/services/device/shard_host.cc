@@ -99,7 +99,9 @@ void ShardHost::adopt_map(const ShardMap& map) {
     is_replaced_ = true;
     return options_.on_pool_replaced();
   }
-  if (is_adopted && may_exclude_copy(*state.map, map, *state.server) && !save_to_disk(map)) return;
+  if (is_adopted && may_exclude_copy(*state.map, map, *state.server) &&
+      !log_disk_error(map_file_.save_map(map)))
+    return;
   if (!is_adopted) state.server = &options_.start_server(map);
   state.server->adopt_map(map);
   log_changes(is_adopted ? state.map.get() : nullptr, map);
@@ -170,20 +172,23 @@ void ShardHost::remove_unused_files() {
   files_.remove_replicas_except(report.replicas);
 }
 
-bool ShardHost::save_to_disk(const ShardMap& map) {
-  const Status status = map_file_.save_map(map);
+Status ShardHost::log_disk_error(Status status) {
   if (!has_persist_error_.exchange(!status) && !status)
     spdlog::error("cannot write the shard map to the disk: {}", status.error().message);
-  return status.has_value();
+  return status;
 }
 
-void ShardHost::persist_map() {
-  if (const State state = get_state(); state.server != nullptr) save_to_disk(*state.map);
+Status ShardHost::persist_map(bool probes_disk) {
+  const State state = get_state();
+  if (state.server == nullptr) return {};
+  Status status = map_file_.save_map(*state.map);
+  return log_disk_error(status && probes_disk ? map_file_.probe_disk() : std::move(status));
 }
 
 shard::NodeTraffic ShardHost::take_node_traffic() {
   shard::ShardServer* const server = get_state().server;
-  return server != nullptr ? server->take_node_traffic() : shard::NodeTraffic{.has_request = true};
+  return server != nullptr ? server->take_node_traffic()
+                           : shard::NodeTraffic{.has_request = true, .has_attached_request = true};
 }
 
 std::shared_ptr<const ShardMap> ShardHost::add_to_report(DeviceReport& report) const {

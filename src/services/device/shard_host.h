@@ -39,8 +39,9 @@ class ShardHost final : public ReplicaHost {
 
   // Frees the memory of the replicas that have ended. For the controller's thread.
   void remove_unused_files();
-  // Writes a newly adopted map to `map_file`. For a thread of its own, since it waits for the disk.
-  void persist_map();
+  // Writes a newly adopted map to `map_file`. With `probes_disk`, it also writes if there is none.
+  // For a thread of its own, since it waits for the disk.
+  [[nodiscard]] Status persist_map(bool probes_disk);
   // No node can use a device without a map, which therefore counts as reached.
   [[nodiscard]] shard::NodeTraffic take_node_traffic();
   // Sets the map's fields and both lists of replicas, and returns the adopted map or null.
@@ -55,8 +56,8 @@ class ShardHost final : public ReplicaHost {
   };
 
   [[nodiscard]] State get_state() const;
-  // Logs a failure, and returns whether it succeeded.
-  bool save_to_disk(const ShardMap& map);
+  // Logs `status` if it is the first of a series of failures.
+  [[nodiscard]] Status log_disk_error(Status status);
   [[nodiscard]] bool may_be_named(const ShardMap& map, const ReplicaReport& saved) const;
 
   const ShardHostOptions options_;

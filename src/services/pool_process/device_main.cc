@@ -1,6 +1,7 @@
 // rackpool-device: one device of a pool of several devices.
 
 #include <linux/magic.h>
+#include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/statfs.h>
@@ -25,6 +26,7 @@ namespace {
 enum class ExitReason { stop_signal, pool_replaced };
 
 constexpr int kPoolReplacedSignal = SIGUSR2;
+constexpr std::size_t kLogQueueLength = 4096;
 
 // At a stop signal, it keeps the replicas open in `final_replicas`.
 Result<ExitReason> serve_until_signal(const daemon::RackLayout& rack, std::uint32_t device_id,
@@ -83,12 +85,14 @@ Status save_memory(const daemon::RackLayout& rack, std::uint32_t device_id,
 
 Status run_device(const daemon::RackLayout& rack, std::uint32_t device_id) {
   RACKPOOL_TRY(reserve_standard_descriptors());
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("device"));
   sigset_t signals = tcp::prepare_server_process();
   sigaddset(&signals, daemon::kCutSignal);
   sigaddset(&signals, kPoolReplacedSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
+  // The log's disk may hang. A full queue drops its oldest message.
+  spdlog::init_thread_pool(kLogQueueLength, 1);
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("device"));
   std::vector<OpenReplica> final_replicas;
   Result<ExitReason> reason = catch_exceptions([&]() -> Result<ExitReason> {
     RACKPOOL_TRY(
@@ -115,6 +119,8 @@ int main(int argc, char** argv) {
   }
   const rackpool::Status status = rackpool::catch_exceptions(
       [&] { return rackpool::device::run_device({argv[1]}, std::strtoul(argv[2], nullptr, 10)); });
+  // It writes the queued messages, so that the error is the log's last line.
+  spdlog::shutdown();
   if (status) return 0;
   std::cerr << "rackpool-device: " << status.error().describe() << '\n';
   return status.error().code == rackpool::ErrorCode::invalid_argument ? 2 : 1;

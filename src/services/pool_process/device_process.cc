@@ -12,6 +12,7 @@
 #include "core/fabric/transport/tcp/control_client.h"
 #include "core/fabric/transport/tcp/credentials.h"
 #include "core/fabric/transport/tcp/endpoint.h"
+#include "services/device/disk_monitor.h"
 #include "services/device/etcd_map_store.h"
 #include "services/device/reset_counter.h"
 #include "services/device/shard_host.h"
@@ -262,6 +263,7 @@ class RunningDevice final : public DeviceProcess {
   void start_threads() {
     start_thread("device-timer", [this] {
       detector_.count_elapsed_time(host_->take_node_traffic());
+      disk_monitor_.count_elapsed_time(kControllerInterval);
       return kControllerInterval;
     });
     start_thread("device-peers", [this] {
@@ -280,14 +282,21 @@ class RunningDevice final : public DeviceProcess {
       return kControllerInterval;
     });
     threads_.emplace_back([this](const std::stop_token& stop) { adopt_peer_maps(stop); });
-    start_thread("device-map", [this] {
-      host_->persist_map();
+    start_thread("device-map", [this, probe_time = TimePoint()]() mutable {
+      const bool probes_disk = clock_.get_time() >= probe_time;
+      if (probes_disk) {
+        probe_time = clock_.get_time() + kDiskProbeInterval;
+        disk_monitor_.begin_write();
+      }
+      if (const Status status = host_->persist_map(probes_disk); probes_disk || !status)
+        disk_monitor_.end_write(status);
       return kControllerInterval;
     });
     if (!supervisor_) return;
     start_thread("device-etcd", [this] {
       const RackView view = get_view();
-      if (!is_discovering_pool(view)) supervisor_->run_step(view, list_etcd_addresses());
+      if (!is_discovering_pool(view))
+        supervisor_->run_step(view, host_->get_map().get(), list_etcd_addresses());
       return kHeartbeatInterval;
     });
   }
@@ -296,6 +305,7 @@ class RunningDevice final : public DeviceProcess {
   std::shared_ptr<const ShardMap> fill_report(DeviceReport& report) const {
     report = identity_;
     report.available_bytes = available_bytes_.load();
+    disk_monitor_.add_to_report(report);
     detector_.add_to_report(report);
     controller_->add_to_report(report);
     report.store_key_number = store_key_number_.load();
@@ -390,6 +400,7 @@ class RunningDevice final : public DeviceProcess {
   // The fields of a report that never change.
   const DeviceReport identity_;
   FailureDetector detector_;
+  DiskMonitor disk_monitor_;
   std::unique_ptr<EtcdMapStore> store_;
   std::unique_ptr<EtcdSupervisor> supervisor_;
   std::unique_ptr<ResetCounter> reset_counter_;

@@ -91,14 +91,16 @@ Json make_devices_json(const daemon::RackLayout& rack,
   Json list = Json::array();
   for (std::uint32_t id = 0; id < devices->devices.size(); ++id) {
     const device::DeviceStatus& device = devices->devices[id];
-    list.push_back({{"id", id},
-                    {"state", device.get_state_name()},
-                    {"is_drained", device.is_drained},
-                    {"pid", get_process_id_json(rack.get_device(id))},
-                    {"address", device.address},
-                    {"replica_count", device.replica_count},
-                    {"has_etcd_member", device.has_etcd_member},
-                    {"reaches_etcd", device.reaches_etcd}});
+    list.push_back(
+        {{"id", id},
+         {"state", device.get_state_name()},
+         {"is_drained", device.is_drained},
+         {"pid", get_process_id_json(rack.get_device(id))},
+         {"address", device.address},
+         {"replica_count", device.replica_count},
+         {"has_etcd_member", device.has_etcd_member},
+         {"reaches_etcd", device.reaches_etcd},
+         {"disk_problem", device.disk_problem.empty() ? Json() : Json(device.disk_problem)}});
   }
   return list;
 }
@@ -108,7 +110,7 @@ std::string describe_copies(const device::DeviceSetStatus& devices) {
     return fmt::format("Shards without any copy: {}", fmt::join(devices.lost_shards, ", "));
   if (devices.is_redundant) return "Every shard has two copies";
   if (devices.has_two_copies)
-    return "Every shard has two copies, but etcd's members are incomplete or changing";
+    return "Every shard has two copies, but a failover lacks etcd, a disk or a third device";
   return devices.is_available ? "Some shards have only one copy" : "Some shards wait for a device";
 }
 
@@ -211,6 +213,7 @@ std::string format_node_table(const daemon::RackLayout& rack, std::span<const No
 std::string format_device_table(const daemon::RackLayout& rack,
                                 const device::DeviceSetStatus& devices) {
   std::vector<TableRow> rows{{"DEVICE", "STATE", "PID", "ADDRESS", "REPLICAS", "ETCD"}};
+  std::string problems;
   for (std::uint32_t id = 0; id < devices.devices.size(); ++id) {
     const device::DeviceStatus& device = devices.devices[id];
     const std::optional<pid_t> pid = rack::find_process_id(rack.get_device(id));
@@ -219,11 +222,13 @@ std::string format_device_table(const daemon::RackLayout& rack,
         fmt::format("{}{}", device.get_state_name(), device.is_drained ? " (drained)" : ""),
         pid ? fmt::to_string(*pid) : "-", device.address});
     if (!device.has_responded) continue;
+    if (!device.disk_problem.empty())
+      problems += fmt::format("The disk of device {}: {}\n", id, device.disk_problem);
     const char* const etcd_role = device.has_etcd_member ? "member" : "client";
     row.insert(row.end(), {fmt::to_string(device.replica_count),
                            device.reaches_etcd ? etcd_role : "unreachable"});
   }
-  return fmt::format("{}\n{}", describe_copies(devices), format_table(rows));
+  return fmt::format("{}\n{}{}", describe_copies(devices), problems, format_table(rows));
 }
 
 std::string format_status_json(const daemon::RackLayout& rack, const PoolStatus* status,

@@ -18,6 +18,7 @@ constexpr Duration kMinRetryDelay = 500us;
 // of an isolated device.
 constexpr std::uint64_t kNodesPerDelayFactor = 128;
 constexpr std::uint64_t kMaxDelayFactor = 4;
+constexpr Duration kProbeInterval = 500ms;
 constexpr std::size_t kReservedSlotCount = 1024;
 
 Error decode_failure(Bytes body) {
@@ -269,6 +270,7 @@ ShardClient::ShardClient(Runtime& runtime, std::shared_ptr<MapCache> maps,
     : runtime_(runtime),
       maps_(std::move(maps)),
       channel_(std::move(channel)),
+      next_probe_time_(runtime.get_time() + kProbeInterval),
       poll_count_(static_cast<std::uint32_t>(runtime.get_random())) {
   // A read section should not allocate.
   free_slots_.reserve(kReservedSlotCount);
@@ -285,6 +287,7 @@ Status ShardClient::send_batch(RequestBatch& batch, Incarnation issuer, Lane lan
   if (needs_slots) acquire_slots(batch);
   Status status = Exchange(*this, batch, issuer, lane).run(timeouts);
   if (needs_slots) release_slots(batch);
+  if (status && lane == Lane::lease && issuer != Incarnation::none) probe_devices(issuer);
   return status;
 }
 
@@ -321,6 +324,32 @@ std::optional<DeviceId> ShardClient::claim_poll(const ShardMap& map) {
     if (map.get_device_state(device) != DeviceState::drained) break;
   }
   return device;
+}
+
+// A failover takes several maps, of which an idle node may know only the first. A new connection
+// completes its handshake over several probes.
+void ShardClient::probe_devices(Incarnation issuer) {
+  const TimePoint now = runtime_.get_time();
+  if (now < next_probe_time_.load()) return;
+  next_probe_time_.store(now + delay_factor_ * kProbeInterval);
+  const std::shared_ptr<const ShardMap> map = maps_->get_map();
+  const bool is_redundant = map->is_redundant();
+  const RequestHeader header{.type = RequestType::get_map, .term = kAllOnes, .issuer = issuer};
+  for (std::uint32_t id = 0; id < map->device_count; ++id) {
+    const auto has_member = [&](const ReplicaChain& chain) {
+      return chain.has_member_on(DeviceId{id});
+    };
+    if (map->get_device_state(DeviceId{id}) == DeviceState::drained ||
+        (is_redundant && std::ranges::any_of(map->chains, has_member))) {
+      continue;
+    }
+    Call call{
+        .device = DeviceId{id}, .request = get_value_bytes(header), .state = Call::State::pending};
+    const std::array calls{&call};
+    channel_->start(calls);
+    channel_->wait(calls, Duration::zero());
+    channel_->cancel(calls);
+  }
 }
 
 void ShardClient::close() {

@@ -39,6 +39,9 @@ class ShardClient {
   void release_slots(RequestBatch& batch);
   // Returns the device that the caller should ask for its map now, if any.
   [[nodiscard]] std::optional<DeviceId> claim_poll(const ShardMap& map);
+  // Periodically sends a request to each device that may have been excluded, and waits for none.
+  // Only a request of an attached node readmits a device that no node has reached.
+  void probe_devices(Incarnation issuer);
 
   Runtime& runtime_;
   const std::shared_ptr<MapCache> maps_;
@@ -49,6 +52,7 @@ class ShardClient {
 
   int delay_factor_ = 1;
   std::atomic<TimePoint> next_poll_time_;
+  std::atomic<TimePoint> next_probe_time_;
   std::atomic<std::uint32_t> poll_count_;
   std::atomic<std::uint64_t> answered_poll_count_{0};
 

@@ -81,6 +81,8 @@ class ShardServer::Implementation {
   std::mutex control_mutex;
   std::atomic<bool> has_node_request{false};
   std::atomic<std::uint64_t> poll_count{0};
+  std::atomic<bool> has_attached_request{false};
+  std::atomic<std::uint64_t> attached_poll_count{0};
   // By node id, the latest incarnation that has closed a connection of the lease lane.
   std::array<MonotonicCount, kMaxNodeCount> closed_incarnations;
 
@@ -114,11 +116,15 @@ std::optional<std::size_t> ShardServer::handle_request(Bytes message, const Repl
   const bool is_map_request = header.type == RequestType::get_map;
   if (header.type != RequestType::replicate && !implementation_->has_node_request.load())
     implementation_->has_node_request.store(true);
+  const bool is_attached = header.issuer != Incarnation::none;
+  if (is_attached && !implementation_->has_attached_request.load())
+    implementation_->has_attached_request.store(true);
   // A poll carries a map's version, which exceeds its terms. The `get_map` of an attach carries the
   // root's term, and is no poll: it goes only to the root's head, and implies no waiting call.
   if (is_map_request && header.pool_id != 0 &&
       header.term != implementation_->get_map()->get_chain(kRootShard).term) {
     implementation_->poll_count.fetch_add(1);
+    if (is_attached) implementation_->attached_poll_count.fetch_add(1);
   }
   const std::uint64_t pool_id = implementation_->first_map.geometry.pool_id;
   if (header.pool_id != pool_id && !(is_map_request && header.pool_id == 0)) {
@@ -210,7 +216,9 @@ std::shared_ptr<const ShardMap> ShardServer::get_map() const { return implementa
 
 NodeTraffic ShardServer::take_node_traffic() {
   return {implementation_->has_node_request.exchange(false),
-          implementation_->poll_count.exchange(0)};
+          implementation_->poll_count.exchange(0),
+          implementation_->has_attached_request.exchange(false),
+          implementation_->attached_poll_count.exchange(0)};
 }
 
 std::vector<ReplicaStatus> ShardServer::list_replicas() const {

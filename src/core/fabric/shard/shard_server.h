@@ -78,6 +78,9 @@ struct NodeTraffic {
   bool has_request = false;
   // A link polls all devices in rotation for the map, and only while one of its calls waits.
   std::uint64_t poll_count = 0;
+  // The same without commands and joining nodes, which may run on any machine.
+  bool has_attached_request = false;
+  std::uint64_t attached_poll_count = 0;
 };
 
 // Names a request's connection and its position there. The server only passes it back.

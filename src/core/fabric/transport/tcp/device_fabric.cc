@@ -7,6 +7,7 @@
 #include "core/fabric/shard/wire.h"
 #include "core/fabric/transport/spin_policy.h"
 #include "core/fabric/transport/tcp/device_connection.h"
+#include "core/fabric/transport/tcp/endpoint_cache.h"
 #include "core/fabric/transport/tcp/pacer.h"
 
 namespace rackpool::tcp {
@@ -39,21 +40,18 @@ Lane get_lane(std::size_t group_index) { return static_cast<Lane>(group_index % 
 
 // Shared by the channels of one fabric.
 struct DeviceDirectory {
-  // Any other name is resolved for each connection.
   [[nodiscard]] Result<Endpoint> find_endpoint(std::size_t device) {
-    if (device < endpoints.size() && endpoints[device]) return endpoints[device];
     std::unique_lock lock(mutex);
     const std::string address = addresses.at(device);
     lock.unlock();
-    return resolve_endpoint(address);
+    return endpoints.at(device).find_endpoint(address);
   }
   [[nodiscard]] std::size_t get_device_count() {
     const std::scoped_lock lock(mutex);
     return addresses.size();
   }
 
-  // Of the devices that the pool's location lists.
-  std::vector<Result<Endpoint>> endpoints;
+  std::array<EndpointCache, kMaxDeviceCount> endpoints;
   OpenSslOwner<asio::ssl::context> context;
   std::atomic<bool> was_access_denied{false};
   Mutex mutex;
@@ -307,8 +305,9 @@ Result<std::shared_ptr<Fabric>> open_device_fabric(
   const auto directory = std::make_shared<DeviceDirectory>();
   directory->context.reset(context.release());
   directory->addresses = addresses;
-  for (const std::string& address : addresses) {
-    const Result<Endpoint>& endpoint = directory->endpoints.emplace_back(resolve_endpoint(address));
+  for (std::size_t device = 0; device < std::min<std::size_t>(addresses.size(), kMaxDeviceCount);
+       ++device) {
+    const Result<Endpoint> endpoint = directory->find_endpoint(device);
     if (has_error(endpoint, ErrorCode::invalid_argument)) return tl::unexpected(endpoint.error());
   }
   Result<std::shared_ptr<Fabric>> fabric = shard::open_sharded_fabric(
