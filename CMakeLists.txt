@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(rackpool VERSION 0.3.0 LANGUAGES C CXX)
+project(rackpool VERSION 0.4.0 LANGUAGES C CXX)
 
 option(RACKPOOL_BUILD_TOOLS "Build the rackpool command; needs FUSE and gRPC"
        ${PROJECT_IS_TOP_LEVEL})

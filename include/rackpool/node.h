@@ -76,8 +76,9 @@ class Node {
   ~Node();
 
   // Leaves the rack without delaying any other node. Sessions that still exist become fenced, and
-  // `open_session` fails with `unavailable` from then on.
-  void leave();
+  // `open_session` fails with `unavailable` from then on. The last user of a `file` pool waits
+  // until the pool is on a disk, and fails if the pool would not survive a reboot.
+  Status leave();
 
   // Opens a session on the current incarnation. While the node is fenced, waits up to `timeout`
   // for the rejoin and then fails with `unavailable`. Any number of sessions may be open.

@@ -121,7 +121,8 @@ rackpool_code rackpool_join(const char* rack_directory, rackpool_node** node);
 rackpool_code rackpool_join_address(const char* address, const char* credentials_directory,
                                     rackpool_node** node);
 // Frees `node`, which may be null. Its sessions and locks become fenced, and must still be freed.
-void rackpool_leave(rackpool_node* node);
+// It frees `node` also if it fails, which means that the pool would not survive a reboot.
+rackpool_code rackpool_leave(rackpool_node* node);
 
 // Here and below, a negative `timeout_ms` means no limit.
 rackpool_code rackpool_open_session(rackpool_node* node, int64_t timeout_ms,

@@ -24,7 +24,8 @@ struct FaultedRun {
 };
 
 // Injects `fault` in place of the call with index `call_index` among those that open, read, write,
-// synchronise, name or delete a file. Only the child's first thread is traced.
+// synchronise, name or delete a file. Only the child's first thread is traced. Of a series of
+// reads without another call in between, only the first three count.
 inline FaultedRun run_with_fault(SystemCallFault fault, int call_index,
                                  const std::function<bool()>& function) {
   constexpr std::array kFileCalls{SYS_openat,    SYS_read,     SYS_pread64,   SYS_getdents64,
@@ -48,14 +49,14 @@ inline FaultedRun run_with_fault(SystemCallFault fault, int call_index,
   const auto set_register = [&](std::size_t offset, long value) {
     ::ptrace(PTRACE_POKEUSER, pid, offset, value);
   };
-  for (; WIFSTOPPED(status); continue_to_next_stop()) {
+  for (int consecutive_read_count = 0; WIFSTOPPED(status); continue_to_next_stop()) {
     __ptrace_syscall_info call{};
     ::ptrace(PTRACE_GET_SYSCALL_INFO, pid, sizeof call, &call);
-    if (call.op != PTRACE_SYSCALL_INFO_ENTRY ||
-        std::ranges::count(kFileCalls, static_cast<long>(call.entry.nr)) == 0 ||
-        call_index-- != 0) {
+    const auto number = static_cast<long>(call.entry.nr);
+    if (call.op != PTRACE_SYSCALL_INFO_ENTRY || std::ranges::count(kFileCalls, number) == 0)
       continue;
-    }
+    consecutive_read_count = number == SYS_pread64 ? consecutive_read_count + 1 : 0;
+    if (consecutive_read_count > 3 || call_index-- != 0) continue;
     run.is_injected = true;
     // The kernel skips a call with an invalid number.
     set_register(offsetof(user_regs_struct, orig_rax), -1);

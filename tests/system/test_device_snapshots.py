@@ -4,13 +4,14 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
 import test_missing_pool
-from rack_driver import EXIT_OTHER, RACKPOOL, needs_root
-from test_kept_pool import keep_pool, list_session_pids, log_out, run_as_root
-from test_missing_pool import remove_shared_memory
+from rack_driver import EXIT_CORRUPT, EXIT_OTHER, RACKPOOL, needs_root
+from stored_files import copy_file
+from test_kept_pool import keep_pool, list_session_pids, log_out, needs_strace, run_as_root
 
 pytestmark = [needs_root, pytest.mark.cores(2)]
 unprivileged_rack = test_missing_pool.unprivileged_rack
@@ -19,12 +20,19 @@ OPTIONS = {"nodes": 1, "pool_size": "64MiB", "devices": 3, "pool_threads": 1}
 
 def save_value(rack, **options):
     shutil.copy(RACKPOOL.with_name("rackpool-device"), rack.directory.parent)
-    rack.run_command("up", **OPTIONS, **options)
+    rack.run_command("up", **OPTIONS | options)
     rack.put_value("key", b"saved")
 
 
-def assert_restarts(rack):
-    rack.run_command("up", **OPTIONS)
+def remove_files_of_running_devices(machine):
+    """As logind, which leaves the directory in which the devices at once recreate their records."""
+    subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}", "sh", "-ec",
+                    "mv /dev/shm/rackpool-* /dev/shm/deleted; rm -r /dev/shm/deleted; "
+                    "rm -f /dev/shm/.rackpool-sessions-*/*"], check=True)
+
+
+def assert_restarts(rack, **options):
+    rack.run_command("up", **OPTIONS | options)
     assert rack.get_value("key") == b"saved"
     rack.run_command("check")
 
@@ -33,7 +41,7 @@ def assert_restarts(rack):
 def test_down_saves_running_devices_after_a_logout(unprivileged_rack, transport):
     rack, machine = unprivileged_rack
     save_value(rack, transport=transport)
-    remove_shared_memory(machine)
+    remove_files_of_running_devices(machine)
     keep_pool(rack)
     log_out(machine)
     assert_restarts(rack)
@@ -44,7 +52,7 @@ def test_sigterm_saves_running_devices_after_a_logout(unprivileged_rack):
     save_value(rack)
     pids = [device["pid"] for device in rack.get_status()["devices"]]
     rack.run_command("leave")
-    remove_shared_memory(machine)
+    remove_files_of_running_devices(machine)
     for pid in pids:
         os.kill(pid, signal.SIGTERM)
     log_out(machine)
@@ -59,15 +67,15 @@ def test_down_stops_no_device_with_deleted_files_on_a_full_disk(unprivileged_rac
         subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}", "sh", "-ec",
                         script, rack.directory], check=True)
 
-    run_in_machine('mkdir "$0"; mount -t tmpfs -o size=1g,uid=65534,mode=700 none "$0"')
-    save_value(rack)
-    remove_shared_memory(machine)
-    run_in_machine('fallocate -l $(($(df -B1 --output=avail "$0" | tail -1) - 9000000)) "$0/fill"')
+    # The etcd members fit, but the pool does not even without them.
+    run_in_machine('mkdir "$0"; mount -t tmpfs -o size=600m,uid=65534,mode=700 none "$0"')
+    save_value(rack, pool_size="640MiB")
+    remove_files_of_running_devices(machine)
     rack.expect_error(EXIT_OTHER, "stays only in its running devices", "down", "--keep-pool")
     assert len(list_session_pids(machine)) >= 3
-    run_in_machine('rm "$0/fill"')
+    run_in_machine('mount -o remount,size=2g "$0"')
     keep_pool(rack)
-    assert_restarts(rack)
+    assert_restarts(rack, pool_size="640MiB")
 
 
 def test_user_loads_the_snapshots_that_root_has_saved(unprivileged_rack):
@@ -76,3 +84,62 @@ def test_user_loads_the_snapshots_that_root_has_saved(unprivileged_rack):
     run_as_root(rack, machine, "down", "--keep-pool", "--reap-timeout=0").check_returncode()
     log_out(machine)
     assert_restarts(rack)
+
+
+def save_value_and_reboot(rack):
+    rack.run_command("up", **OPTIONS)
+    rack.put_value("key", b"saved")
+    keep_pool(rack)
+    subprocess.run(["umount", rack.directory / "device-memory.tmpfs"], check=True)
+
+
+def test_failed_start_keeps_snapshots_that_have_lost_their_link(create_rack):
+    rack = create_rack()
+    save_value_and_reboot(rack)
+    (rack.directory / "device-memory").unlink()
+    assert rack.run_command("up", credentials="/missing", check=False).returncode != 0
+    rack.run_command("up")
+    assert rack.get_value("key") == b"saved"
+    rack.run_command("down", reap_timeout=0)
+    rack.assert_removed()
+
+
+def test_up_waits_while_a_device_keeps_loading(create_rack):
+    """A pipe in place of the snapshot's id holds device 0 beyond the timeout of about 22 s."""
+    rack = create_rack()
+    save_value_and_reboot(rack)
+    id_path = rack.directory / "nodes/device-0.snapshot/snapshot-id"
+    snapshot_id = id_path.read_bytes()
+    id_path.unlink()
+    os.mkfifo(id_path)
+    with rack.spawn_command("up", **OPTIONS) as process:
+        with id_path.open("wb") as pipe:
+            for _ in range(26):
+                with (rack.directory / "device-memory/0/progress").open("ab") as file:
+                    file.write(bytes(4096))
+                time.sleep(1)
+            pipe.write(snapshot_id)
+        assert process.wait() == 0, process.stderr.read()
+    assert rack.get_value("key") == b"saved"
+
+
+@needs_strace
+def test_conversion_is_killed_between_the_removals_of_its_links(create_rack, tmp_path):
+    rack = create_rack().start_nodes(1, "64MiB", None, pool_file=tmp_path / "pool")
+    rack.put_value("key", b"saved")
+    keep_pool(rack)
+    result = subprocess.run(["strace", "-o/dev/null", f"-P{rack.directory}/nodes/pool",
+                             "-einject=unlink:signal=KILL", *rack.build_command("up", **OPTIONS)])
+    assert result.returncode == -signal.SIGKILL and not (rack.directory / "pool").is_symlink()
+    assert_restarts(rack)
+
+
+def test_copy_from_before_a_conversion_is_stale(create_rack, tmp_path):
+    pool_file = tmp_path / "pool"
+    rack = create_rack().start_nodes(1, "64MiB", None, pool_file=pool_file)
+    keep_pool(rack)
+    copy_file(pool_file, tmp_path / "copy")
+    rack.run_command("up", **OPTIONS)
+    rack.run_command("down", reap_timeout=0)
+    copy_file(tmp_path / "copy", pool_file)
+    rack.expect_error(EXIT_CORRUPT, "is stale", "up", pool_file=pool_file)

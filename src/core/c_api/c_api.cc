@@ -245,7 +245,10 @@ rackpool_code rackpool_join_address(const char* address, const char* credentials
   });
 }
 
-void rackpool_leave(rackpool_node* node) { delete node; }
+rackpool_code rackpool_leave(rackpool_node* node) {
+  const std::unique_ptr<rackpool_node> owned_node(node);
+  return run_operation([&] { return node == nullptr ? Status{} : node->leave(); });
+}
 
 rackpool_code rackpool_open_session(rackpool_node* node, int64_t timeout_ms,
                                     rackpool_session** session) {

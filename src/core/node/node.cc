@@ -1,5 +1,7 @@
 #include "rackpool/node.h"
 
+#include <unistd.h>
+
 #include <bit>
 
 #include "core/base/code_pages.h"
@@ -9,6 +11,7 @@
 #include "core/node/node_core.h"
 #include "core/node/session_state.h"
 #include "core/pool/open_fabric.h"
+#include "core/pool/pool_stop.h"
 #include "core/pool/pool_watch.h"
 
 namespace rackpool {
@@ -24,7 +27,10 @@ Result<Node> detail::Access::join(FabricFactory open_pool, Runtime& runtime,
 }
 
 Result<Node> detail::Access::join_pool_file(const std::filesystem::path& pool_file) {
-  return join([pool_file] { return open_local_fabric(pool_file); }, get_system_runtime(), {});
+  RACKPOOL_ASSIGN(
+      node, join([pool_file] { return open_local_fabric(pool_file); }, get_system_runtime(), {}));
+  node.state_->set_pool_stopper([pool_file] { return complete_pool_stop(pool_file); });
+  return std::move(node);
 }
 
 void detail::Access::inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count,
@@ -61,10 +67,18 @@ Result<Node> detail::Access::create_node(const JoinOptions& options, const NodeC
   const auto watch = std::make_shared<PoolWatch>(location);
   std::function<bool()> is_pool_replaced;
   if (location.address.empty()) is_pool_replaced = [watch] { return watch->is_pool_replaced(); };
-  return Node(std::make_unique<NodeCore>(
+  auto core = std::make_unique<NodeCore>(
       [watch] { return watch->open_pool(); }, get_system_runtime(),
       MemberSettings{options, {}, std::make_shared<SharedCounters>(), claim},
-      std::move(is_pool_replaced)));
+      std::move(is_pool_replaced));
+  if (location.address.empty()) {
+    core->set_pool_stopper([directory = location.rack_directory] {
+      // A pool process stops the pool that it serves.
+      if (::access((directory / "pool.address").c_str(), F_OK) == 0) return Status{};
+      return complete_pool_stop(directory / "pool");
+    });
+  }
+  return Node(std::move(core));
 }
 
 Status detail::Access::start_node(Node& node) { return node.state_->start(); }
@@ -83,9 +97,7 @@ Node::Node(Node&&) noexcept = default;
 Node& Node::operator=(Node&&) noexcept = default;
 Node::~Node() = default;
 
-void Node::leave() {
-  if (!state_->is_inherited()) state_->leave();
-}
+Status Node::leave() { return state_->is_inherited() ? Status{} : state_->leave_and_stop_pool(); }
 
 Result<Session> Node::open_session(Duration timeout) {
   RACKPOOL_TRY(state_->check_process());

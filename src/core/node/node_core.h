@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/base/backoff.h"
+#include "core/base/parallel.h"
 #include "core/base/process_local.h"
 #include "core/base/worker.h"
 #include "core/node/access.h"
@@ -17,11 +18,19 @@ class NodeCore : public ProcessLocalState<NodeCore> {
   // opened.
   NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings settings,
            std::function<bool()> is_pool_replaced = {});
-  ~NodeCore() { leave(); }
+  // Only an explicit leave can report an error.
+  ~NodeCore() { [[maybe_unused]] const Status status = leave_and_stop_pool(); }
 
   // Attaches the first incarnation.
   [[nodiscard]] Status start();
-  void leave();
+  // `stop_pool` is called once, after the node has left, also if it never joined.
+  void set_pool_stopper(std::function<Status()> stop_pool) { stop_pool_ = std::move(stop_pool); }
+  [[nodiscard]] Status leave_and_stop_pool() {
+    leave();
+    const std::lock_guard lock(leave_mutex_);
+    if (stop_pool_) stop_status_ = catch_exceptions(std::exchange(stop_pool_, nullptr));
+    return stop_status_;
+  }
 
   // Returns an incarnation that was attached during the call.
   [[nodiscard]] Result<std::shared_ptr<Member>> wait_for_member(Duration timeout);
@@ -31,6 +40,7 @@ class NodeCore : public ProcessLocalState<NodeCore> {
   [[nodiscard]] const SharedCounters& get_counters() const { return *settings_.counters; }
 
  private:
+  void leave();
   Status join_and_notify();
   Status join();
   Result<Attachment> attach(Fabric& fabric, const Layout& layout);
@@ -58,7 +68,10 @@ class NodeCore : public ProcessLocalState<NodeCore> {
   // Written by the agent of the current incarnation, taken by the supervisor.
   std::atomic<const char*> detachment_reason_{nullptr};
 
+  // It also guards the next two.
   Mutex leave_mutex_;
+  std::function<Status()> stop_pool_;
+  Status stop_status_;
   Mutex mutex_;
   std::shared_ptr<Member> member_;
   // Why the last rejoin failed.

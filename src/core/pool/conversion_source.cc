@@ -1,6 +1,8 @@
 #include "core/pool/conversion_source.h"
 
 #include "core/base/errors.h"
+#include "core/fabric/pool_file/generation_record.h"
+#include "core/fabric/pool_file/record_directory.h"
 #include "core/fabric/pool_file/restore_state.h"
 #include "core/pool/creation/shard_plan.h"
 #include "core/pool/exited_nodes.h"
@@ -36,6 +38,13 @@ Result<bool> ConversionSource::is_retired(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
   RACKPOOL_ASSIGN(superblock, read_superblock(file));
   return superblock.state == PoolFileState::restoring;
+}
+
+Status ConversionSource::retire_copies(const std::filesystem::path& path) {
+  const Result<PoolFile> file = PoolFile::open_unverified(path);
+  if (has_error(file, ErrorCode::not_found)) return {};
+  RACKPOOL_TRY(file);
+  return retire_generation_records(get_record_user(file->get_descriptor()), file->get_real_path());
 }
 
 Status ConversionSource::retire_file() const {

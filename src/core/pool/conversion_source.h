@@ -19,6 +19,8 @@ class ConversionSource {
   [[nodiscard]] static Result<ConversionSource> open(const std::filesystem::path& path,
                                                      std::uint32_t device_count);
   [[nodiscard]] static Result<bool> is_retired(const std::filesystem::path& path);
+  // Makes every copy of the retired file `path` stale, unless that file is gone.
+  [[nodiscard]] static Status retire_copies(const std::filesystem::path& path);
 
   [[nodiscard]] const PoolOptions& get_options() const { return options_; }
   // No shard has a head.

@@ -2,6 +2,7 @@
 // library contains its executable file, and starts it as executor_launcher.h describes.
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -31,6 +32,10 @@ void reset_process_state() {
   sigfillset(&signals);
   sigdelset(&signals, SIGBUS);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_FSIZE, &limit);
+  }
   const sched_param parameters{};
   sched_setscheduler(0, SCHED_OTHER, &parameters);
   // A cpuset still limits the result.
@@ -57,14 +62,16 @@ int main(int argc, char** argv) {
   using namespace rackpool;
   if (argc != 2) return 2;
   reset_process_state();
-  const std::optional<SnapshotWriter> snapshot_writer = SnapshotWriter::open(argv[1]);
+  const std::optional<SnapshotWriter> snapshot_writer =
+      SnapshotWriter::open(argv[1]).value_or(std::nullopt);
+  const bool is_saver = snapshot_writer && snapshot_writer->get_file().try_lock_as_saver();
   const Status status = catch_exceptions([&] {
     return run_file_executor(argv[1], raise_tokens_of_stopped_file,
                              [] { send_start_response({}); });
   });
   send_start_response(status);
-  // `rackpool down --keep-pool` repeats a save that has failed, and reports the error.
-  if (status && snapshot_writer) std::ignore = snapshot_writer->save_snapshot();
+  // The pool's last user repeats a save that has failed, and reports the error.
+  const bool has_succeeded = status && (!is_saver || snapshot_writer->save_snapshot());
   // The leak sanitizer's check at exit needs ptrace, which PR_SET_DUMPABLE has denied.
-  _exit(status ? 0 : 1);
+  _exit(has_succeeded ? 0 : 1);
 }

@@ -9,6 +9,7 @@
 #include "core/pool/exited_nodes.h"
 #include "core/pool/migration/migration.h"
 #include "core/pool/pool_counters.h"
+#include "core/pool/pool_stop.h"
 #include "core/pool/stored_layout.h"
 
 namespace rackpool {
@@ -70,8 +71,11 @@ Status check_pool_storage(const std::filesystem::path& path) {
 }
 
 Status save_pool_snapshot(const std::filesystem::path& path) {
-  const std::optional<SnapshotWriter> writer = SnapshotWriter::open(path);
-  return writer ? writer->save_snapshot() : Status{};
+  RACKPOOL_ASSIGN(writer, SnapshotWriter::open(path));
+  if (!writer) return {};
+  RACKPOOL_ASSIGN(is_abandoned, is_session_abandoned(writer->get_file()));
+  if (!is_abandoned) return writer->save_snapshot();
+  return make_error(ErrorCode::io_error, concatenate("pool file ", path, " was not stopped"));
 }
 
 Status load_pool_snapshot(const std::filesystem::path& snapshot_path,

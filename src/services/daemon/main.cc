@@ -253,7 +253,7 @@ class Daemon {
           return release_node_id(session, node_.get_id());
         });
       }
-      node_.leave();
+      if (const Status status = node_.leave(); !status) spdlog::error(status.error().message);
     }
     if (host_supervisor_) host_supervisor_->record_departure(node_.get_id());
   }

@@ -75,12 +75,15 @@ Result<int> serve_until_signal(const PoolServerOptions& options) {
   const sigset_t signals = prepare_server_process();
   RACKPOOL_TRY(migrate_pool(options.pool_file));
   RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
-  const std::optional<SnapshotWriter> snapshot_writer = SnapshotWriter::open(options.pool_file);
-  RACKPOOL_ASSIGN(exit_code, file.get_geometry().is_native != 0
-                                 ? serve_mailboxes(options.pool_file, signals)
-                                 : serve_connections(options, signals));
-  if (exit_code == 0 && snapshot_writer) RACKPOOL_TRY(snapshot_writer->save_snapshot());
-  return exit_code;
+  RACKPOOL_ASSIGN(snapshot_writer, SnapshotWriter::open(options.pool_file));
+  Result<int> exit_code = file.get_geometry().is_native != 0
+                              ? serve_mailboxes(options.pool_file, signals)
+                              : serve_connections(options, signals);
+  // Also after a failed start, which may have retired the previous snapshot.
+  const Status status = snapshot_writer ? snapshot_writer->save_snapshot() : Status{};
+  if (status) return exit_code;
+  if (exit_code != 0) report_result(exit_code);
+  return tl::unexpected(status.error());
 }
 
 }  // namespace

@@ -28,8 +28,13 @@ fs::path read_memory_link(const RackLayout& rack) {
   return fs::read_symlink(rack.get_device_memory_link(), error);
 }
 
+bool has_memory_link(const RackLayout& rack) {
+  const fs::path target = read_memory_link(rack);
+  return target == kMountPointName || is_shared_memory_pool(target);
+}
+
 Status create_memory_link(const RackLayout& rack, const fs::path& target) {
-  if (has_device_memory(rack)) return update_link(rack, rack.get_device_memory_link(), target);
+  if (has_memory_link(rack)) return update_link(rack, rack.get_device_memory_link(), target);
   if (::symlink(target.c_str(), rack.get_device_memory_link().c_str()) == 0) return {};
   return make_system_error(concatenate("cannot create ", rack.get_device_memory_link()));
 }
@@ -39,7 +44,7 @@ bool is_memory_present(const RackLayout& rack) {
   struct stat status = {};
   struct stat parent = {};
   const fs::path target = read_memory_link(rack);
-  return has_device_memory(rack) && ::lstat((rack.directory / target).c_str(), &status) == 0 &&
+  return has_memory_link(rack) && ::lstat((rack.directory / target).c_str(), &status) == 0 &&
          ::stat(rack.directory.c_str(), &parent) == 0 && S_ISDIR(status.st_mode) &&
          (target.is_relative() ? status.st_dev != parent.st_dev : status.st_uid == parent.st_uid);
 }
@@ -62,14 +67,21 @@ Status create_memory_directory(const RackLayout& rack) {
 
 }  // namespace
 
+// A start of 0.3.0 could delete the link, and then create a pool of one device beside the
+// snapshots.
 bool has_device_memory(const RackLayout& rack) {
-  const fs::path target = read_memory_link(rack);
-  return target == kMountPointName || is_shared_memory_pool(target);
+  if (has_memory_link(rack)) return true;
+  if (::access((rack.directory / "pool").c_str(), F_OK) == 0) return false;
+  for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id) {
+    if (::access(rack.get_device_snapshot(id).c_str(), F_OK) == 0) return true;
+  }
+  return false;
 }
 
 std::optional<device::SavedPool> find_device_pool(const RackLayout& rack) {
   std::optional<device::SavedPool> largest_pool;
-  for (std::uint32_t id = 0; has_device_memory(rack) && id < daemon::kMaxDeviceCount; ++id) {
+  if (!has_device_memory(rack)) return largest_pool;
+  for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id) {
     for (const fs::path& directory : {rack.get_device_memory(id), rack.get_device_snapshot(id)}) {
       const std::optional<device::SavedPool> pool = device::load_saved_pool(directory);
       if (pool && (!largest_pool || pool->device_count > largest_pool->device_count))
@@ -83,6 +95,17 @@ Status provide_device_memory(const RackLayout& rack, std::uint64_t required_byte
   if (is_memory_present(rack)) return {};
   RACKPOOL_TRY(create_memory_directory(rack));
   return check_free_memory(rack.get_device_memory(0), required_bytes);
+}
+
+std::uint64_t count_device_memory_bytes(const RackLayout& rack) {
+  std::uint64_t total_bytes = 0;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(rack.get_device_memory_link(), error), end;
+       entry != end; entry.increment(error)) {
+    if (struct stat status = {}; ::lstat(entry->path().c_str(), &status) == 0)
+      total_bytes += status.st_blocks * S_BLKSIZE;
+  }
+  return total_bytes;
 }
 
 Status save_device_snapshots(const RackLayout& rack) {
@@ -155,6 +178,7 @@ Status remove_memory_directory(const RackLayout& rack) {
     RACKPOOL_TRY(erase_device_memory(rack, id));
     ::unlink(rack.get_device_map_file(id).c_str());
   }
+  if (!has_memory_link(rack)) return {};
   if (is_memory_present(rack)) device::remove_local_access_files(rack.directory);
   const fs::path directory = rack.directory / read_memory_link(rack);
   ::umount2(directory.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);

@@ -16,6 +16,8 @@ namespace rackpool::rack {
 // /dev/shm. Fails with `full` if fewer than `required_bytes` are available.
 [[nodiscard]] Status provide_device_memory(const daemon::RackLayout& rack,
                                            std::uint64_t required_bytes);
+// Returns the allocated bytes of all devices, which may run.
+[[nodiscard]] std::uint64_t count_device_memory_bytes(const daemon::RackLayout& rack);
 [[nodiscard]] Status save_device_snapshots(const daemon::RackLayout& rack);
 // Lets each running device whose files a logout has deleted save its snapshot and exit. If the disk
 // lacks the space, it fails and stops none.

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/snapshot_names.h"
@@ -15,6 +17,7 @@
 #include "services/support/files.h"
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/moved_pool_migration.h"
+#include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
 
 namespace rackpool::rack {
@@ -24,7 +27,7 @@ namespace fs = std::filesystem;
 using daemon::RackLayout;
 
 fs::path get_snapshot_directory(const RackLayout& rack) {
-  return rack.get_nodes_directory() / "pool.snapshot";
+  return rack.directory / kSnapshotDirectoryPath;
 }
 
 // Waits for an executor that is saving a snapshot. The result is empty if there is no directory.
@@ -52,7 +55,7 @@ Status enable_pool_snapshots(const RackLayout& rack) {
     return {};
   }
   const fs::path directory = get_snapshot_directory(rack);
-  RACKPOOL_ASSIGN(is_new, daemon::create_private_directory(directory));
+  RACKPOOL_TRY(daemon::create_private_directory(directory));
   const fs::path link = pool_file.native() + kSnapshotLinkSuffix;
   if (fs::read_symlink(link, error) != directory) {
     ::unlink(link.c_str());
@@ -64,22 +67,45 @@ Status enable_pool_snapshots(const RackLayout& rack) {
                                        ::lchown(link.c_str(), status.st_uid, -1) != 0)) {
     return make_system_error(concatenate("cannot change the owner of ", directory));
   }
-  return is_new ? sync_file(rack.get_nodes_directory()) : Status{};
+  return sync_file(rack.get_nodes_directory());
 }
 
 Status save_kept_pool(const RackLayout& rack) {
   const fs::path link = rack.directory / "pool";
   if (!has_memory_pool_link(rack.directory)) return {};
-  // The next start reports why a pool is refused.
-  if (!migrate_pool(link)) return {};
+  // After a logout, only an executor that still has the file open can save it.
+  if (!fs::exists(link)) {
+    lock_snapshot_directory(rack);
+    return {};
+  }
   const Status status =
-      enable_pool_snapshots(rack).and_then([&] { return save_pool_snapshot(link); });
+      migrate_pool(link).and_then([&] { return enable_pool_snapshots(rack); }).and_then([&] {
+        return save_pool_snapshot(link);
+      });
   if (status && is_stopped_rack(rack)) create_retention_marker(rack);
   if (status) return {};
   return make_error(
       status.error().code,
       concatenate("the pool stays only in memory, where a reboot or a logout deletes ",
                   "it: ", status.error().message));
+}
+
+Status stop_process_of_deleted_pool(const RackLayout& rack) {
+  if (!has_memory_pool_link(rack.directory) || fs::exists(rack.directory / "pool") ||
+      !fs::exists(get_snapshot_directory(rack))) {
+    return {};
+  }
+  RACKPOOL_ASSIGN(process, Process::find_lock_holder(rack.get_pool_process()));
+  if (!process) return {};
+  record_stop_request(rack.get_pool_process());
+  RACKPOOL_TRY(process->send_signal(SIGTERM));
+  // A kill would lose the pool, so the copy has no timeout.
+  while (!process->wait_for_exit(std::chrono::steady_clock::now() + std::chrono::seconds(1))) {
+  }
+  if (fs::exists(get_snapshot_directory(rack) / kSnapshotName)) return {};
+  return make_error(ErrorCode::io_error,
+                    concatenate("the pool process could not save the pool, whose file was ",
+                                "deleted; see ", rack.get_pool_process().get_log_file()));
 }
 
 Status persist_unused_pool(const RackLayout& rack) {

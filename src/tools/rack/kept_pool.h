@@ -15,6 +15,8 @@ namespace rackpool::rack {
 [[nodiscard]] Status enable_pool_snapshots(const daemon::RackLayout& rack);
 // Saves the snapshot of such a pool, unless it exists or the pool is in use.
 [[nodiscard]] Status save_kept_pool(const daemon::RackLayout& rack);
+// Lets a pool process whose file a logout has deleted save the snapshot and exit.
+[[nodiscard]] Status stop_process_of_deleted_pool(const daemon::RackLayout& rack);
 // Takes the rack's lock. Waits until the executor of an unused pool has written it to a disk, and
 // fails if that write fails again when repeated. Does nothing to a pool that is in use.
 [[nodiscard]] Status persist_unused_pool(const daemon::RackLayout& rack);

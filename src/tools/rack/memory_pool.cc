@@ -28,7 +28,6 @@ namespace {
 namespace fs = std::filesystem;
 
 // The link `pool` is made first and removed last, so its target records what to clean up.
-constexpr const char* kMountPointName = "pool-memory";
 constexpr std::string_view kSharedMemoryPrefix = "/dev/shm/rackpool-";
 
 fs::path read_pool_link(const fs::path& rack_directory) {
@@ -109,8 +108,8 @@ Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
 using PoolCreator = std::function<Status(const fs::path&)>;
 
 Status create_pool_behind_link(const fs::path& rack_directory, const PoolCreator& create_file) {
-  RACKPOOL_ASSIGN(is_mounted, mount_huge_page_tmpfs(rack_directory / kMountPointName));
-  if (is_mounted) return create_file(rack_directory / kMountPointName / "pool");
+  RACKPOOL_ASSIGN(is_mounted, mount_huge_page_tmpfs(rack_directory / kPoolMountPointName));
+  if (is_mounted) return create_file(rack_directory / kPoolMountPointName / "pool");
   const fs::path path = make_shared_memory_path();
   ::unlink((rack_directory / "pool").c_str());
   RACKPOOL_TRY(create_pool_link(rack_directory / "pool", path));
@@ -118,7 +117,7 @@ Status create_pool_behind_link(const fs::path& rack_directory, const PoolCreator
 }
 
 Status create_linked_pool(const fs::path& rack_directory, const PoolCreator& create_file) {
-  RACKPOOL_TRY(create_pool_link(rack_directory / "pool", fs::path(kMountPointName) / "pool"));
+  RACKPOOL_TRY(create_pool_link(rack_directory / "pool", fs::path(kPoolMountPointName) / "pool"));
   Status status = create_pool_behind_link(rack_directory, create_file);
   if (!status) std::ignore = remove_memory_pool(rack_directory);
   return status;
@@ -168,7 +167,7 @@ bool is_shared_memory_pool(const fs::path& path) {
 
 bool has_memory_pool_link(const fs::path& rack_directory) {
   const fs::path target = read_pool_link(rack_directory);
-  return target == fs::path(kMountPointName) / "pool" || is_shared_memory_pool(target);
+  return target == fs::path(kPoolMountPointName) / "pool" || is_shared_memory_pool(target);
 }
 
 Status remove_memory_pool(const fs::path& rack_directory) {
@@ -176,7 +175,7 @@ Status remove_memory_pool(const fs::path& rack_directory) {
   const fs::path link = rack_directory / "pool";
   const AttachedNodes nodes(link);
   if (const fs::path target = read_pool_link(rack_directory); target.is_relative()) {
-    const fs::path mount_point = rack_directory / kMountPointName;
+    const fs::path mount_point = rack_directory / kPoolMountPointName;
     ::umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
     if (::rmdir(mount_point.c_str()) != 0 && errno != ENOENT && errno != ENOTEMPTY) {
       return make_system_error(concatenate("cannot remove ", mount_point.native()));

@@ -83,8 +83,10 @@ Result<PoolOptions> copy_and_retire(const RackLayout& rack, const daemon::Settin
   return source.get_options();
 }
 
-// A pool in memory loses its snapshot when it is retired, so a reboot then leaves nothing.
+// Only a committed conversion removes the link to the pool, or the snapshot from which a pool in
+// memory has been loaded by now.
 Result<bool> is_original_retired(const RackLayout& rack) {
+  if (!has_single_device_pool(rack)) return true;
   Result<bool> is_retired = ConversionSource::is_retired(rack.directory / "pool");
   const bool is_in_memory = get_published_pool_file(rack).empty() || is_pool_file_volatile(rack);
   return has_error(is_retired, ErrorCode::not_found) && is_in_memory ? true : is_retired;
@@ -125,6 +127,7 @@ Status end_conversion(const RackLayout& rack) {
   RACKPOOL_ASSIGN(is_committed, state == kCopied ? is_original_retired(rack) : false);
   if (is_committed) {
     RACKPOOL_TRY(remove_kept_pool(rack));
+    RACKPOOL_TRY(ConversionSource::retire_copies(rack.directory / "pool"));
     RACKPOOL_TRY(remove_memory_pool(rack.directory));
     RACKPOOL_TRY(withdraw_pool_file(rack));
     // `fault restart` and the supervisor would start the pool process of the original.

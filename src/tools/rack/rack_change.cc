@@ -101,7 +101,11 @@ Status RackChange::create_process_files(const daemon::ProcessLayout& process,
 
 void RackChange::restore_processes() const {
   if (!had_processes_ && !processes_.empty()) {
-    std::ignore = stop_locked_rack(rack_, lock_, {.keeps_pool = true});
+    // A new pool is removed next, unless it holds values.
+    if (const Status status = stop_locked_rack(rack_, lock_, {.keeps_pool = true});
+        !status && !has_created_pool() && !has_created_device_memory_) {
+      std::cerr << "rackpool: warning: " << status.error().message << '\n';
+    }
     return;
   }
   for (const auto& [layout, settings_text] : processes_) {

@@ -6,6 +6,7 @@
 #include "core/base/errors.h"
 #include "core/base/units.h"
 #include "core/node/access.h"
+#include "tools/rack/device_memory.h"
 #include "tools/rack/rack_files.h"
 #include "tools/rack/systemd_unit.h"
 #include "tools/rack/teardown.h"
@@ -19,6 +20,7 @@ using daemon::RackLayout;
 
 // For each process, counted from the moment that the one before it became ready.
 constexpr Duration kStartTimeout = std::chrono::seconds(20);
+constexpr Duration kProgressInterval = std::chrono::seconds(1);
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kUnitPollInterval = std::chrono::milliseconds(20);
 
@@ -49,8 +51,16 @@ Duration get_start_timeout(const RackLayout& rack) {
 Status wait_until_ready(const RackLayout& rack, const Process& process, const ProcessLayout& layout,
                         std::string_view name, const std::function<bool()>& is_ready) {
   const TimePoint start_time = Clock::now();
+  // A device that is loading its snapshot from a slow disk has no timeout.
+  TimePoint progress_time = start_time;
+  std::uint64_t max_memory_bytes = 0;
   while (!is_ready()) {
-    if (const Duration elapsed = Clock::now() - start_time;
+    if (Clock::now() - progress_time >= kProgressInterval) {
+      const std::uint64_t memory_bytes = count_device_memory_bytes(rack);
+      if (memory_bytes > max_memory_bytes) progress_time = Clock::now();
+      max_memory_bytes = std::max(max_memory_bytes, memory_bytes);
+    }
+    if (const Duration elapsed = Clock::now() - progress_time;
         elapsed >= kStartTimeout && elapsed >= get_start_timeout(rack)) {
       return make_error(
           ErrorCode::unavailable,
@@ -58,7 +68,9 @@ Status wait_until_ready(const RackLayout& rack, const Process& process, const Pr
                       read_last_log_line(layout)));
     }
     // The interval grows, so that polling does not take a slow core from the process.
-    if (process.wait_for_exit(Clock::now() + kPollInterval + (Clock::now() - start_time) / 16)) {
+    if (process.wait_for_exit(
+            Clock::now() + kPollInterval +
+            std::min<Duration>((Clock::now() - start_time) / 16, kProgressInterval))) {
       return make_error(ErrorCode::io_error,
                         concatenate(name, " failed to start: ", read_last_log_line(layout)));
     }

@@ -203,7 +203,11 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   RACKPOOL_TRY(terminate_processes(nodes));
   // The release of pins needs it too.
   const std::vector<NodeId> pinning_ids = list_pinning_nodes(rack);
-  if (pinning_ids.empty()) RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
+  const auto stop_pool_process = [&]() -> Status {
+    if (options.keeps_pool) RACKPOOL_TRY(stop_process_of_deleted_pool(rack));
+    return terminate_processes(std::span(layouts).last(1));
+  };
+  if (pinning_ids.empty()) RACKPOOL_TRY(stop_pool_process());
   // Before the keepers end. A process outside the rack's containers may go on using a layer.
   for (const NodeId node_id : pinning_ids) RACKPOOL_TRY(start_layer_monitor(rack, node_id));
   // After the nodes, so that containerd can start no replacement.
@@ -220,7 +224,7 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
     RACKPOOL_TRY(mount::remove_containers(node.get_containers_directory()));
   }
   for (const NodeId node_id : pinning_ids) release_unmounted_pins(rack, node_id);
-  RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
+  RACKPOOL_TRY(stop_pool_process());
   wait_for_executor(rack.get_pool_process());
   if (options.keeps_pool) RACKPOOL_TRY(stop_devices_with_deleted_memory(rack));
   // A device's memory is complete at every instant.

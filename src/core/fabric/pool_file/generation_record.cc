@@ -1,6 +1,7 @@
 #include "core/fabric/pool_file/generation_record.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -78,6 +79,8 @@ Status write_record(uid_t user_id, const GenerationRecord& record, bool is_durab
   record.pool_path.native().copy(stored.pool_path.data(), stored.pool_path.size() - 1);
   RACKPOOL_ASSIGN(directory, open_directory(user_id, /*should_create=*/true));
   RACKPOOL_ASSIGN(file, directory.open_record(record.instance_id, O_WRONLY | O_CREAT));
+  // systemd-tmpfiles deletes the old files of /var/tmp, unless they have the sticky bit.
+  fchmod(file.get(), S_ISVTX | 0600);
   if (pwrite(file.get(), &stored, sizeof stored, 0) != sizeof stored ||
       (is_durable && fdatasync(file.get()) != 0)) {
     return make_system_error(concatenate("cannot write to ", directory.get_path()));

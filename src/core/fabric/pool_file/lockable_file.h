@@ -1,6 +1,8 @@
 // The locks by which the processes of one host find the users of a pool file.
 #pragma once
 
+#include <fcntl.h>
+
 #include <filesystem>
 
 #include "core/base/process_local.h"
@@ -41,6 +43,9 @@ class LockableFile {
   [[nodiscard]] bool has_writer() const { return is_range_locked(kWriterLocks, kWriterLockCount); }
   // Fails with `conflict` if `has_writer`.
   [[nodiscard]] Status check_has_no_writer() const;
+  // An executor shares this lock from its start until it has saved the pool's snapshot.
+  [[nodiscard]] bool try_lock_as_saver() const { return try_lock_range(F_RDLCK, kSaverLock, 1); }
+  [[nodiscard]] bool has_saver() const { return is_range_locked(kSaverLock, 1); }
 
  protected:
   LockableFile(std::filesystem::path path, ProcessLocalDescriptor descriptor)
@@ -56,6 +61,7 @@ class LockableFile {
   // incarnation `i`.
   static constexpr off_t kWriterLocks = off_t{1} << 40;
   static constexpr off_t kWriterLockCount = off_t{1} << 33;
+  static constexpr off_t kSaverLock = off_t{1} << 47;
   static constexpr off_t kLaunchLocks = off_t{1} << 48;
 
   ProcessLocalDescriptor descriptor_;

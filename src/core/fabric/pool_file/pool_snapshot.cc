@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -23,38 +24,55 @@ bool is_deleted(int descriptor) {
 }
 
 // Every user can create a link in /dev/shm, and root must not write wherever a user's link points.
-std::optional<SnapshotDirectory> open_snapshot_directory(const PoolFile& file) {
+Result<std::optional<SnapshotDirectory>> open_snapshot_directory(const PoolFile& file) {
   if (!file.is_in_memory()) return std::nullopt;
   const fs::path link = file.get_real_path() += kSnapshotLinkSuffix;
   struct stat file_status = {};
   struct stat status = {};
   if (fstat(file.get_descriptor(), &file_status) != 0 || lstat(link.c_str(), &status) != 0 ||
-      (status.st_uid != file_status.st_uid && status.st_uid != 0)) {
+      !S_ISLNK(status.st_mode) || (status.st_uid != file_status.st_uid && status.st_uid != 0)) {
     return std::nullopt;
   }
   std::error_code error;
-  const fs::path path = fs::read_symlink(link, error);
+  const fs::path path = link.parent_path().filename() == kPoolMountPointName
+                            ? link.parent_path().parent_path() / kSnapshotDirectoryPath
+                            : fs::read_symlink(link, error);
   auto descriptor = ProcessLocalDescriptor::open(path, O_RDONLY | O_DIRECTORY);
-  if (!descriptor || fstat(descriptor.get(), &status) != 0 ||
-      (file_status.st_uid != 0 && status.st_uid != file_status.st_uid)) {
+  // `rackpool down` removes the directory to give the pool up.
+  if (!descriptor && errno == ENOENT && access(path.parent_path().c_str(), F_OK) == 0)
     return std::nullopt;
+  if (descriptor && fstat(descriptor.get(), &status) == 0) {
+    if (file_status.st_uid == 0 || status.st_uid == file_status.st_uid)
+      return SnapshotDirectory{path, std::move(descriptor), file_status.st_uid};
+    errno = EACCES;
   }
-  return SnapshotDirectory{path, std::move(descriptor), file_status.st_uid};
+  return make_error(
+      ErrorCode::io_error,
+      make_system_error(concatenate("pool file ", file.get_path(), " needs its snapshot directory ",
+                                    "at ", path,
+                                    ", where the file's owner must be able to open it"))
+          .value()
+          .message);
 }
 
-// Returns false if a snapshot stays. A short session on a stopped rack must not destroy its only
-// durable copy, since the disk may have no space for the next one.
-bool remove_unretained_snapshot(int directory) {
-  if (faccessat(directory, kRetentionMarkerName, F_OK, 0) != 0 &&
-      unlinkat(directory, kSnapshotName, 0) == 0) {
-    return fsync(directory) == 0;
-  }
-  return faccessat(directory, kSnapshotName, F_OK, 0) != 0;
+bool is_retained(const SnapshotDirectory& directory) {
+  return faccessat(directory.descriptor.get(), kRetentionMarkerName, F_OK, 0) == 0;
+}
+
+Status synchronise_directory(const SnapshotDirectory& directory) {
+  if (fsync(directory.descriptor.get()) == 0) return {};
+  return make_system_error(concatenate("cannot synchronise ", directory.path));
+}
+
+Status remove_snapshot(const SnapshotDirectory& directory) {
+  if (unlinkat(directory.descriptor.get(), kSnapshotName, 0) == 0 || errno == ENOENT)
+    return synchronise_directory(directory);
+  return make_system_error(concatenate("cannot remove ", directory.path / kSnapshotName));
 }
 
 // Skips the parts that are zero. Returns false as soon as `should_continue` does.
 Result<bool> copy_contents(const PoolFile& file, const fs::path& path, int descriptor,
-                           const std::function<bool()>& should_continue) {
+                           const std::function<Result<bool>()>& should_continue) {
   constexpr std::uint64_t kPartBytes = 1 << 20;
   const auto make_write_error = [&] {
     return make_system_error(concatenate("cannot write ", path));
@@ -65,7 +83,7 @@ Result<bool> copy_contents(const PoolFile& file, const fs::path& path, int descr
   const std::vector<std::byte> zeros(kPartBytes);
   std::vector<std::byte> bytes;
   for (std::uint64_t position = 0; position < file_bytes; position += kPartBytes) {
-    if (!should_continue()) return false;
+    if (Result<bool> is_needed = should_continue(); is_needed != true) return is_needed;
     bytes.resize(std::min(kPartBytes, file_bytes - position));
     RACKPOOL_TRY(file.read_bytes(position, bytes));
     if (std::memcmp(bytes.data(), zeros.data(), bytes.size()) == 0) continue;
@@ -85,28 +103,35 @@ Status write_snapshot(const PoolFile& file, const Superblock& superblock,
                       const SnapshotDirectory& directory) {
   const int parent = directory.descriptor.get();
   const fs::path path = directory.path / kSnapshotName;
-  const auto is_current = [&] { return read_superblock(file) == superblock; };
+  const auto is_current = [&] {
+    return read_superblock(file).map(
+        [&](const Superblock& latest) { return latest == superblock; });
+  };
+  RACKPOOL_TRY(check_file_size_limit(file));
   const auto copy = ProcessLocalDescriptor::create([&] {
     return openat(parent, kPartialSnapshotName, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
   });
   if (!copy || (geteuid() != directory.user_id && fchown(copy.get(), directory.user_id, -1) != 0))
     return make_system_error(concatenate("cannot create ", path));
-  const auto should_continue = [&] { return is_current() && !is_deleted(copy.get()); };
+  const auto should_continue = [&] { return is_deleted(copy.get()) ? false : is_current(); };
   RACKPOOL_ASSIGN(is_complete, copy_contents(file, path, copy.get(), should_continue));
   if (!is_complete) return {};
   if (renameat(parent, kPartialSnapshotName, parent, kSnapshotName) != 0)
     return make_system_error(concatenate("cannot create ", path));
-  if (!is_current()) remove_unretained_snapshot(parent);
-  if (fsync(parent) == 0) return {};
-  return make_system_error(concatenate("cannot synchronise ", directory.path));
+  const Result<bool> is_still_current = is_current();
+  if (is_still_current == true) return synchronise_directory(directory);
+  RACKPOOL_TRY(is_retained(directory) ? synchronise_directory(directory)
+                                      : remove_snapshot(directory));
+  return is_still_current.map([](bool) {});
 }
 
 }  // namespace
 
-std::optional<SnapshotWriter> SnapshotWriter::open(const fs::path& path) {
+Result<std::optional<SnapshotWriter>> SnapshotWriter::open(const fs::path& path) {
   Result<PoolFile> file = PoolFile::open_unverified(path);
-  if (!file) return std::nullopt;
-  std::optional<SnapshotDirectory> directory = open_snapshot_directory(*file);
+  if (has_error(file, ErrorCode::not_found)) return std::nullopt;
+  RACKPOOL_TRY(file);
+  RACKPOOL_ASSIGN(directory, open_snapshot_directory(*file));
   if (!directory) return std::nullopt;
   return SnapshotWriter(std::move(*file), std::move(*directory));
 }
@@ -127,23 +152,56 @@ Status SnapshotWriter::save_snapshot() const {
   if (superblock.state != PoolFileState::clean && superblock.state != PoolFileState::created)
     return {};
   const Result<PoolFile> existing = PoolFile::open_unverified(directory_.path / kSnapshotName);
-  if (existing && read_superblock(*existing) == superblock) return {};
+  // Its writer may have been killed before this step.
+  if (existing && read_superblock(*existing) == superblock)
+    return synchronise_directory(directory_);
   unlinkat(lock.get(), kPartialSnapshotName, 0);
   Status status = write_snapshot(file_, superblock, directory_);
   unlinkat(lock.get(), kPartialSnapshotName, 0);
   return status;
 }
 
-bool remove_pool_snapshot(const PoolFile& file) {
-  const std::optional<SnapshotDirectory> directory = open_snapshot_directory(file);
-  return !directory || remove_unretained_snapshot(directory->descriptor.get());
+Status check_snapshot_directory(const PoolFile& file) {
+  RACKPOOL_TRY(open_snapshot_directory(file));
+  return {};
+}
+
+// A short session on a stopped rack must not destroy its only durable copy, since the disk may have
+// no space for the next one.
+Status retire_pool_snapshot(const PoolFile& file, const std::function<Status()>& mark_as_stale) {
+  RACKPOOL_ASSIGN(directory, open_snapshot_directory(file));
+  if (!directory) return {};
+  // A pool without a snapshot must start on a failed disk too. The synchronisation is for a process
+  // that was killed right after its removal.
+  if (faccessat(directory->descriptor.get(), kSnapshotName, F_OK, 0) != 0 && errno == ENOENT) {
+    fsync(directory->descriptor.get());
+    return {};
+  }
+  if (is_retained(*directory) && mark_as_stale()) return {};
+  const Status removal = remove_snapshot(*directory);
+  return removal || mark_as_stale() ? Status{} : removal;
+}
+
+Status save_snapshot_of_file(const fs::path& path) {
+  RACKPOOL_ASSIGN(writer, SnapshotWriter::open(path));
+  return writer ? writer->save_snapshot() : Status{};
+}
+
+Status check_file_size_limit(const PoolFile& file) {
+  RACKPOOL_ASSIGN(geometry, file.load_geometry());
+  const std::uint64_t file_bytes = PoolFileLayout(geometry).file_bytes;
+  rlimit limit{};
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur >= file_bytes) return {};
+  return make_error(ErrorCode::io_error,
+                    concatenate("RLIMIT_FSIZE is ", limit.rlim_cur, ", but pool file ",
+                                file.get_path(), " has ", file_bytes, " bytes; raise the limit"));
 }
 
 Status copy_pool_file(const PoolFile& snapshot, const fs::path& path) {
   const auto copy = ProcessLocalDescriptor::open(path.parent_path(), O_RDWR | O_TMPFILE);
   if (!copy) return make_system_error(concatenate("cannot create pool file ", path));
   RACKPOOL_TRY(allocate_file(path, copy.get(), PoolFileLayout(snapshot.get_geometry()).file_bytes));
-  RACKPOOL_TRY(copy_contents(snapshot, path, copy.get(), [] { return true; }));
+  RACKPOOL_TRY(copy_contents(snapshot, path, copy.get(), [] { return Result<bool>(true); }));
   return link_file(copy.get(), path);
 }
 

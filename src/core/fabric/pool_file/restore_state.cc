@@ -31,7 +31,6 @@ Status begin_restore(const PoolFile& file) {
   }
   superblock.state = PoolFileState::restoring;
   RACKPOOL_TRY(write_superblock(file, superblock));
-  remove_pool_snapshot(file);
   return file.synchronise();
 }
 
@@ -48,7 +47,8 @@ Status end_restore(const PoolFile& file) {
                                        .token_bound = read_token_floor(file),
                                        .control_checksum = checksum,
                                        .is_sparse = read_intact_superblock(file).is_sparse}));
-  return file.synchronise();
+  RACKPOOL_TRY(file.synchronise());
+  return save_snapshot_of_file(file.get_path());
 }
 
 std::uint64_t read_token_floor(const PoolFile& file) {

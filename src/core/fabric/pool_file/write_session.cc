@@ -47,6 +47,12 @@ Result<std::unique_ptr<WriteSession>> WriteSession::begin(const PoolFile& file,
   RACKPOOL_ASSIGN(superblock, read_superblock(file));
   std::unique_ptr<WriteSession> session(new WriteSession(file, superblock));
   if (file.is_device()) return session;
+  // Such a writer could not stop the pool cleanly. It may still replace a killed one, since nodes
+  // are waiting.
+  if (superblock.state != PoolFileState::in_use) {
+    RACKPOOL_TRY(check_file_size_limit(file));
+    RACKPOOL_TRY(check_snapshot_directory(file));
+  }
   RACKPOOL_TRY(superblock.is_in_use() ? session->resume_generation() : session->begin_generation());
   if (session->superblock_.state == PoolFileState::starting)
     RACKPOOL_TRY(session->complete_start(prepare_file));
@@ -92,21 +98,27 @@ Status WriteSession::resume_generation() {
   return {};
 }
 
+// The snapshot stays usable until every step that can fail for lack of a resource is done.
 Status WriteSession::complete_start(FilePreparer prepare_file) {
   RACKPOOL_TRY(file_.synchronise());
-  const bool has_snapshot = !remove_pool_snapshot(file_);
   if (prepare_file != nullptr) RACKPOOL_TRY(prepare_file(file_));
   superblock_.token_bound = std::max(superblock_.token_bound, read_token_floor(user_id_));
-  RACKPOOL_TRY(store_record(/*is_durable=*/is_on_disk_ || has_snapshot));
+  RACKPOOL_TRY(retire_pool_snapshot(file_, [this] {
+    return store_generation_record(user_id_, make_record(), /*is_durable=*/true);
+  }));
+  RACKPOOL_TRY(store_record(/*is_durable=*/is_on_disk_));
   superblock_.state = PoolFileState::in_use;
   return write_superblock(file_, superblock_);
 }
 
+GenerationRecord WriteSession::make_record() const {
+  return {superblock_.instance_id, superblock_.generation, superblock_.token_bound, real_path_,
+          superblock_.pool_id};
+}
+
 // A pool in memory or on a device must not depend on a disk.
 Status WriteSession::store_record(bool is_durable) const {
-  const GenerationRecord record{superblock_.instance_id, superblock_.generation,
-                                superblock_.token_bound, real_path_, superblock_.pool_id};
-  Status status = store_generation_record(user_id_, record, is_durable);
+  Status status = store_generation_record(user_id_, make_record(), is_durable);
   return is_on_disk_ ? status : Status{};
 }
 

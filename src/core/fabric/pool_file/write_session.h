@@ -11,6 +11,7 @@
 
 namespace rackpool {
 
+struct GenerationRecord;
 class SessionRecord;
 
 // Destroying a session without `end` is equivalent to a crash of its process: the next session
@@ -51,6 +52,7 @@ class WriteSession {
   [[nodiscard]] Status complete_start(FilePreparer prepare_file);
   // Fails unless every write to the file, by any process, is on its disk.
   [[nodiscard]] Status complete_writes() const;
+  [[nodiscard]] GenerationRecord make_record() const;
   [[nodiscard]] Status store_record(bool is_durable) const;
   void raise_token_bound();
 

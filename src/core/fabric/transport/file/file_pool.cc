@@ -105,6 +105,9 @@ Status FilePool::start_missing_executor(Duration timeout) {
   if (!file.try_lock_launch_interval(interval_index) || file_.is_incarnation_locked(kServerLock))
     return {};
   Status status = launcher_.launch_executor(path, timeout);
+  // Unlike the new executor's, this description still learns of a failed write-back that another
+  // program has seen first. The call records it for the pool's stop.
+  [[maybe_unused]] const Status write_status = file_.check_write_errors();
   if (!has_error(status, ErrorCode::conflict)) return status;
   return make_error(ErrorCode::access_denied,
                     concatenate("pool file ", file_.get_path(), " is served by a pool process"));
