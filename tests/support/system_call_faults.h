@@ -45,11 +45,13 @@ inline FaultedRun run_with_fault(SystemCallFault fault, int call_index,
   const auto continue_to_next_stop = [&] {
     ::ptrace(PTRACE_SYSCALL, pid, nullptr, nullptr);
     ::waitpid(pid, &status, 0);
+    return WIFSTOPPED(status);
   };
   const auto set_register = [&](std::size_t offset, long value) {
     ::ptrace(PTRACE_POKEUSER, pid, offset, value);
   };
-  for (int consecutive_read_count = 0; WIFSTOPPED(status); continue_to_next_stop()) {
+  int consecutive_read_count = 0;
+  while (WIFSTOPPED(status) && continue_to_next_stop()) {
     __ptrace_syscall_info call{};
     ::ptrace(PTRACE_GET_SYSCALL_INFO, pid, sizeof call, &call);
     const auto number = static_cast<long>(call.entry.nr);

@@ -123,7 +123,7 @@ Status write_snapshot(const std::vector<OpenReplica>& replicas, const ShardMap& 
     RACKPOOL_TRY(check_source());
     return write_owned_map(directory, map, user_id);
   };
-  const Status status = write_files();
+  Status status = write_files();
   if (status) return sync_file(directory.parent_path());
   // The removal frees the space, and its failure is the more recent error.
   return remove_replica_directory(directory).and_then([&] { return status; });
