@@ -95,6 +95,28 @@ TEST_P(DeviceHealthTest, EmptyStoreIsSeededWithoutAnExcludedDevice) {
   EXPECT_LT(rack.run_until([&] { return count_replicas(0) != 0 && rack.is_redundant(); }), 6s);
 }
 
+TEST(FailedLinkTest, ShardServesWithoutTheLinkToItsIncompleteTail) {
+  spdlog::set_level(spdlog::level::off);
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    VirtualRack rack(4, seed);
+    rack.run_for(2s);
+    rack.replace_memory(seed % 4);
+    rack.restart_device(seed % 4);
+    const auto cut_copy = [&] {
+      const ShardMap map = rack.get_stored_map();
+      for (const ReplicaChain& chain : map.chains) {
+        if (!chain.tail.exists() || chain.is_tail_complete || rack.random() % 4 != 0) continue;
+        rack.cut_links.emplace(to_integer(chain.head.device), to_integer(chain.tail.device));
+        return true;
+      }
+      return false;
+    };
+    rack.run_until(cut_copy, 5s);
+    rack.run_for(2s);
+    ASSERT_TRUE(rack.is_available()) << seed << rack.describe_state();
+  }
+}
+
 // Device 1 has the map in which device 2 is unused. Only devices 0 and 2 know its successors.
 TEST(StoreSeedTest, ErasedMemberDoesNotVouchForAnOldMap) {
   spdlog::set_level(spdlog::level::off);

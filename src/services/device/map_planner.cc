@@ -47,6 +47,19 @@ bool MapPlanner::should_remove(const ChainMember& member, const ChainMember& sur
          (!is_live_[to_integer(member.device)] || has_ended(member));
 }
 
+// The head has the only copy, so it stays even as the excluded end of a failed link. It then
+// proposes nothing.
+bool MapPlanner::should_abandon_copy(const ReplicaChain& chain) const {
+  const std::uint32_t head = to_integer(chain.head.device);
+  return !chain.is_tail_complete && chain.tail.device == view_.own_device &&
+         is_running(chain.tail) && !is_live_[head] &&
+         std::chrono::milliseconds(view_.get_own_report().silence_ms.at(head)) >= kFailureTimeout &&
+         std::ranges::any_of(view_.reports, [&](const std::optional<DeviceReport>& report) {
+           return report &&
+                  std::chrono::milliseconds(report->silence_ms.at(head)) < kFailureTimeout / 2;
+         });
+}
+
 bool MapPlanner::can_take_replica(DeviceId device) const {
   const std::optional<DeviceReport>& report = view_.get_report(device);
   return is_live_[to_integer(device)] && report && report->has_space &&
@@ -102,7 +115,7 @@ ShardMap MapPlanner::apply_observations() const {
                view_.has_disk_state(staying.device, DiskState::healthy) &&
                reports_copy(chain.joiner)) {
       std::ignore = next.finish_move(shard, chain.term);
-    } else if (should_remove(chain.tail, chain.head)) {
+    } else if (should_remove(chain.tail, chain.head) || should_abandon_copy(chain)) {
       std::ignore = next.remove_member(shard, chain.tail.replica);
     } else if (chain.is_tail_complete && should_remove(chain.head, chain.tail)) {
       std::ignore = next.remove_member(shard, chain.head.replica);

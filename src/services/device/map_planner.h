@@ -42,6 +42,8 @@ class MapPlanner {
   // Whether every live device reaches the process whose report the view has for `device`.
   [[nodiscard]] bool is_only_process(DeviceId device) const;
   [[nodiscard]] bool should_remove(const ChainMember& member, const ChainMember& survivor) const;
+  // Whether this device has the incomplete tail, and only other devices reach the head.
+  [[nodiscard]] bool should_abandon_copy(const ReplicaChain& chain) const;
   [[nodiscard]] bool can_take_replica(DeviceId device) const;
   [[nodiscard]] bool have_complete_members_ended(const ReplicaChain& chain) const;
   // Returns the complete member whose saved memory is the most recent.
