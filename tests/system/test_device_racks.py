@@ -253,6 +253,18 @@ def test_pool_serves_without_the_operators_etcd_and_refills_it(make_rack, tmp_pa
 
 
 @needs_root
+def test_etcd_url_may_end_with_a_slash(make_rack, tmp_path):
+    certificate, key = create_certificate(tmp_path, "etcd")
+    shutil.copy(certificate, tmp_path / "ca.pem")
+    (tmp_path / "client.pem").write_bytes(certificate.read_bytes() + key.read_bytes())
+    with enter_network_namespace(), run_etcd(tmp_path / "data", certificate, key):
+        rack = start_devices(make_rack, 3, etcd="https://127.0.0.1:2379/",
+                             etcd_credentials=tmp_path)
+        wait_until(lambda: all(list_fields(rack, "reaches_etcd")))
+        rack.run_command("down", reap_timeout=0)
+
+
+@needs_root
 def test_up_names_an_unreachable_etcd(create_rack):
     with enter_network_namespace():
         create_rack().expect_error(

@@ -84,6 +84,15 @@ def test_redis_py(gateway):
         client.lpush("list", 1)
 
 
+def test_stubs_answer_other_arguments_without_an_unknown_command(gateway):
+    connection = gateway.connect()
+    assert connection.call("CONFIG", "GET", "databases") == []
+    assert connection.call("CONFIG", "GET", "save", "appendonly") == [b"save", b"", b"appendonly",
+                                                                      b"no"]
+    for request in ("CLIENT SETNAME", "CLIENT INFO", "COMMAND COUNT", "CONFIG SET a b"):
+        assert connection.call(*request.split()).text.startswith(b"ERR unknown subcommand or wrong")
+
+
 def test_node_redis(gateway):
     output = run_program("node", Path(__file__).parent / "data/redis_client.js",
                          f"redis://acme:{gateway.get_password()}@{gateway.get_address()}",

@@ -35,8 +35,11 @@ class EtcdClient {
   explicit EtcdClient(EtcdCredentials credentials);
   ~EtcdClient();
 
-  // URLs such as https://10.0.0.1:2379.
-  void set_endpoints(std::vector<std::string> endpoints) { endpoints_ = std::move(endpoints); }
+  // URLs such as https://10.0.0.1:2379, with or without a trailing slash.
+  void set_endpoints(std::vector<std::string> endpoints) {
+    endpoints_ = std::move(endpoints);
+    for (std::string& url : endpoints_) url.erase(url.find_last_not_of('/') + 1);
+  }
 
   // Both are linearizable, and return the key's value afterwards. An empty string stands for a
   // missing key.

@@ -134,6 +134,12 @@ void execute_select(Call& call) {
   *index == 0 ? call.reply.add_ok() : call.reply.add_error("ERR DB index is out of range");
 }
 
+void refuse_subcommand(Call& call, std::string_view command_name) {
+  call.reply.add_error(
+      fmt::format("ERR unknown subcommand or wrong number of arguments for '{}|{}'", command_name,
+                  call.arguments[1].substr(0, 128)));
+}
+
 void execute_client(Call& call) {
   const auto is_subcommand = [&](std::string_view name, std::size_t argument_count) {
     return is_keyword(call.arguments[1], name) && call.arguments.size() == argument_count + 2;
@@ -143,8 +149,7 @@ void execute_client(Call& call) {
   if (is_subcommand("getname", 0))
     return client.name.empty() ? call.reply.add_null() : call.reply.add_bulk(client.name);
   if (is_subcommand("setinfo", 2)) return call.reply.add_ok();
-  if (!is_subcommand("setname", 1))
-    return call.reply.add_error(format_unknown_command_error(call.arguments));
+  if (!is_subcommand("setname", 1)) return refuse_subcommand(call, "client");
   if (!check_client_name(call, call.arguments[2])) return;
   client.name = call.arguments[2];
   call.reply.add_ok();
@@ -154,19 +159,25 @@ void execute_client(Call& call) {
 void execute_command(Call& call) {
   if (call.arguments.size() == 1) return call.reply.begin_array(0);
   if (is_keyword(call.arguments[1], "docs")) return call.reply.begin_map(0);
-  call.reply.add_error(format_unknown_command_error(call.arguments));
+  refuse_subcommand(call, "command");
 }
 
 // redis-benchmark asks for these two settings.
 void execute_config(Call& call) {
-  const bool is_get = call.arguments.size() == 3 && is_keyword(call.arguments[1], "get");
-  for (const auto& [name, value] : {std::pair("save", ""), std::pair("appendonly", "no")}) {
-    if (!is_get || !is_keyword(call.arguments[2], name)) continue;
-    call.reply.begin_map(1);
+  if (call.arguments.size() < 3 || !is_keyword(call.arguments[1], "get"))
+    return refuse_subcommand(call, "config");
+  std::vector<std::pair<std::string_view, std::string_view>> settings{{"save", ""},
+                                                                      {"appendonly", "no"}};
+  std::erase_if(settings, [&](const auto& setting) {
+    return std::ranges::none_of(call.arguments.subspan(2), [&](std::string_view argument) {
+      return is_keyword(argument, setting.first);
+    });
+  });
+  call.reply.begin_map(settings.size());
+  for (const auto& [name, value] : settings) {
     call.reply.add_bulk(name);
-    return call.reply.add_bulk(value);
+    call.reply.add_bulk(value);
   }
-  call.reply.add_error(format_unknown_command_error(call.arguments));
 }
 
 // It says nothing about other tenants.
