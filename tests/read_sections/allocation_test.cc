@@ -1,6 +1,7 @@
 // malloc can wait for the process's mmap lock until the node is fenced, so no call of the library
 // allocates inside a read section.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <future>
@@ -253,6 +254,15 @@ TEST_P(AllocationTest, Writes) {
               EXPECT_TRUE(session.put_batch(writes));
             }),
             0);
+}
+
+// A known issue: the assertion inside EXPECT_NONFATAL_FAILURE is expected to fail.
+TEST_P(AllocationTest, FirstPutOfATenantInTheApplicationsSection) {
+  const int count = count_allocations([](Session& session) {
+    const ReadSection section = session.begin_read();
+    EXPECT_TRUE(session.put({"new tenant", "key"}, {}));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 0), "count");
 }
 
 TEST_P(AllocationTest, PutAtTheByteQuotaInTheApplicationsSection) {

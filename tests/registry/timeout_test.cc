@@ -1,5 +1,7 @@
 // Stalls, retry delays and slow first bytes, in virtual time. tests/system/test_registry_faults.py
 // checks the stall timeout in real time.
+#include <gtest/gtest-spi.h>
+
 #include "registry/client_fixture.h"
 
 namespace rackpool::registry::testing {
@@ -165,6 +167,23 @@ TEST_F(TimeoutTest, HeaderTimeoutDoublesUpToItsLimit) {
                 FailsWith(ErrorCode::io_error, is_pull ? "for 240000 ms (after 5 attempts)"
                                                        : "for 60000 ms (after 5 attempts)"));
   }
+}
+
+// A known issue: the assertion inside EXPECT_NONFATAL_FAILURE is expected to fail. containerd 1.7
+// waits for 5 minutes.
+TEST_F(TimeoutTest, SilentRegistryFailsAPullWithinFiveMinutes) {
+  int request_count = 0;
+  MockServer server([&](const MockRequest& request) {
+    const Duration header_timeout = options_.stall_timeout * (1 << request_count++);
+    const Duration remaining_time = TimePoint(5min) - clock_.get_time();
+    if (header_timeout < remaining_time) return stay_silent(header_timeout + 1ms);
+    clock_.advance_time(remaining_time + 1ms);
+    // libcurl checks the timeout once a second.
+    std::this_thread::sleep_for(1200ms);
+    return serve_blob(request, blob_);
+  });
+  const bool has_waited_longer = read_stalling_blob(server.get_host()).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_waited_longer), "has_waited_longer");
 }
 
 }  // namespace

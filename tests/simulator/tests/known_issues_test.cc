@@ -1,0 +1,240 @@
+// Known issues, in virtual time. The assertion inside each EXPECT_NONFATAL_FAILURE is expected to
+// fail. Each scenario also runs without its trigger.
+#include <gtest/gtest-spi.h>
+
+#include "core/node/access.h"
+#include "core/node/member.h"
+#include "core/node/tenant_quotas.h"
+#include "simulator/rack/rack.h"
+#include "simulator/run.h"
+
+namespace rackpool::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kSegmentBytes = 16384;
+constexpr std::string_view kLimitedTenant = "limited";
+
+Configuration make_configuration(std::uint32_t node_count, std::uint64_t segment_count,
+                                 std::uint64_t index_capacity) {
+  return {.seed = 1,
+          .pool = {.pool_bytes = segment_count * kSegmentBytes,
+                   .node_count = node_count,
+                   .index_capacity = index_capacity,
+                   .segment_bytes = kSegmentBytes,
+                   .renew_deadline = 1s,
+                   .lease_duration = 2s,
+                   .tick_interval = 20ms},
+          .tuning = {.page_bytes = 1024},
+          .cache_bytes = 16384,
+          .links = {.is_remote = true},
+          .schedule = {.round_trip = 100us}};
+}
+
+void wait_for_join(World& world, Rack& rack, NodeId id) {
+  world.wait_until([&] { return rack.get_process(id).node != nullptr; }, "scenario",
+                   [] { return "a node does not join"; });
+}
+
+// Calls `script` once all nodes have joined.
+void run_rack(const Configuration& configuration,
+              const std::function<void(World&, Rack&)>& script) {
+  const RunResult result = run_script(configuration, nullptr, [&](World& world) {
+    Rack rack(world, [](Rack&, NodeProcess&) {});
+    for (std::uint32_t id = 0; id < rack.get_node_count(); ++id) {
+      rack.start_node(NodeId{id});
+      wait_for_join(world, rack, NodeId{id});
+    }
+    script(world, rack);
+  });
+  if (result.violation) ADD_FAILURE() << result.violation->message;
+}
+
+void run_session(const Configuration& configuration,
+                 const std::function<void(World&, Session&)>& script) {
+  run_rack(configuration, [&](World& world, Rack& rack) {
+    rack.run_on_node(NodeId{0}, [&](Node& node) {
+      Session session = node.open_session().value();
+      script(world, session);
+    });
+  });
+}
+
+// Returns how many of the puts have succeeded.
+int insert_keys(Session& session, std::string_view tenant, int first_index, int count,
+                ExpiryTime expiry = ExpiryTime::never) {
+  int inserted_count = 0;
+  for (int index = first_index; index < first_index + count; ++index) {
+    const Result<Version> version = session.put({tenant, std::to_string(index)}, {}, {}, expiry);
+    EXPECT_TRUE(version || has_error(version, ErrorCode::full));
+    if (version) ++inserted_count;
+  }
+  return inserted_count;
+}
+
+void set_key_quota(Session& session, int max_key_count) {
+  EXPECT_TRUE(set_own_quota(session, kLimitedTenant, /*max_bytes=*/0, max_key_count));
+}
+
+TEST(KnownQuotaIssueTest, LoweredKeyQuotaAppliesToANodeThatHasWritten) {
+  constexpr int kMaxKeyCount = 16;
+  const auto count_admitted_keys = [&](bool is_quota_set_first) {
+    int key_count = 0;
+    run_rack(make_configuration(2, 64, 1 << 17), [&](World& world, Rack& rack) {
+      const auto run_step = [&](NodeId id, const std::function<void(Session&)>& step) {
+        rack.run_on_node(id, [&](Node& node) {
+          Session session = node.open_session().value();
+          step(session);
+        });
+        world.scheduler.sleep_for(3s);
+      };
+      const auto set_quota = [&](Session& session) { set_key_quota(session, kMaxKeyCount); };
+      if (is_quota_set_first) run_step(NodeId{1}, set_quota);
+      run_step(NodeId{0},
+               [&](Session& session) { key_count = insert_keys(session, kLimitedTenant, 0, 1); });
+      run_step(NodeId{1}, set_quota);
+      run_step(NodeId{0}, [&](Session& session) {
+        key_count += insert_keys(session, kLimitedTenant, 1, 8 * kMaxKeyCount);
+      });
+    });
+    return key_count;
+  };
+  EXPECT_LE(count_admitted_keys(/*is_quota_set_first=*/true), kMaxKeyCount * 9 / 8);
+  const int key_count = count_admitted_keys(/*is_quota_set_first=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(key_count, kMaxKeyCount * 9 / 8), "key_count");
+}
+
+// The tenant table of this pool has 16 entries.
+TEST(KnownQuotaIssueTest, OwnQuotaHoldsBesideMoreTenantsThanTheTableHas) {
+  constexpr int kMaxKeyCount = 4;
+  constexpr int kOtherKeyCount = 10;
+  constexpr int kRoundCount = 4;
+  const auto count_admitted_keys = [&](int other_tenant_count) {
+    int key_count = 0;
+    run_session(make_configuration(1, 64, 700), [&](World& world, Session& session) {
+      const auto insert_other_keys = [&](int first_index, int count) {
+        for (int tenant = 0; tenant < other_tenant_count; ++tenant)
+          EXPECT_EQ(insert_keys(session, std::to_string(tenant), first_index, count), count);
+        world.scheduler.sleep_for(1s);
+      };
+      set_key_quota(session, kMaxKeyCount);
+      insert_other_keys(0, kOtherKeyCount);
+      for (int round = 0; round < kRoundCount; ++round) {
+        key_count += insert_keys(session, kLimitedTenant, round * kMaxKeyCount, kMaxKeyCount);
+        world.scheduler.sleep_for(1s);
+        insert_other_keys(kOtherKeyCount + round, 1);
+      }
+    });
+    return key_count;
+  };
+  EXPECT_EQ(count_admitted_keys(/*other_tenant_count=*/4), kMaxKeyCount);
+  const int key_count = count_admitted_keys(/*other_tenant_count=*/36);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(key_count, kMaxKeyCount), "key_count");
+}
+
+TEST(KnownQuotaIssueTest, ExpiredKeysDoNotCountAgainstTheQuota) {
+  constexpr int kMaxKeyCount = 32;
+  const auto count_admitted_keys = [&](std::uint64_t index_capacity) {
+    Configuration configuration = make_configuration(1, 64, index_capacity);
+    configuration.schedule.round_trip = 10ms;
+    int key_count = 0;
+    run_session(configuration, [&](World& world, Session& session) {
+      set_key_quota(session, kMaxKeyCount);
+      const ExpiryTime expiry = session.compute_expiry(3s).value();
+      EXPECT_EQ(insert_keys(session, kLimitedTenant, 0, kMaxKeyCount, expiry), kMaxKeyCount);
+      world.scheduler.sleep_for(5s);
+      key_count = insert_keys(session, kLimitedTenant, kMaxKeyCount, kMaxKeyCount);
+    });
+    return key_count;
+  };
+  EXPECT_EQ(count_admitted_keys(/*index_capacity=*/1024), kMaxKeyCount);
+  const int key_count = count_admitted_keys(/*index_capacity=*/1 << 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(key_count, kMaxKeyCount), "key_count");
+}
+
+// Each writer overwrites one empty value, so the pool is nearly empty.
+TEST(KnownProgressIssueTest, PutGetsASegmentWhileOtherNodesKeepTheirsOpen) {
+  constexpr std::uint32_t kWriterCount = 12;
+  const auto count_refused_puts = [&](std::uint32_t node_count) {
+    int refused_count = 0;
+    Configuration configuration = make_configuration(node_count, 0, 256);
+    configuration.pool.segment_bytes = 1 << 20;
+    configuration.pool.pool_bytes = 12 * configuration.pool.segment_bytes;
+    run_rack(configuration, [&](World& world, Rack& rack) {
+      const Duration end_time = world.scheduler.get_time() + 3s;
+      for (std::uint32_t index = 0; index < kWriterCount; ++index) {
+        NodeProcess& process = rack.get_process(NodeId{index % node_count});
+        rack.start_application_task(process, "writer", [&, index](Node& node) {
+          Session session = node.open_session().value();
+          while (world.scheduler.get_time() < end_time) {
+            refused_count += 1 - insert_keys(session, "tenant", static_cast<int>(index), 1);
+            world.scheduler.sleep_for(10ms);
+          }
+        });
+      }
+      world.scheduler.sleep_for(3s);
+      rack.wait_for_application_tasks();
+    });
+    return refused_count;
+  };
+  EXPECT_EQ(count_refused_puts(/*node_count=*/1), 0);
+  const int refused_count = count_refused_puts(/*node_count=*/kWriterCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+}
+
+// Node 0 claims all segments after node 1, whose link is slow, has sampled them.
+TEST(KnownProgressIssueTest, AllocationThatLosesEverySegmentEndsWithinFiveLeases) {
+  constexpr std::uint64_t kSegmentCount = 256;
+  constexpr std::uint8_t kLabel = get_label(ObjectKind::value);
+  const auto measure_attempt = [&](bool has_competitor) {
+    Duration duration{};
+    run_rack(make_configuration(2, kSegmentCount, 1024), [&](World& world, Rack& rack) {
+      RACKPOOL_ASSERT(world.pool.inject_fault(NodeId{1}, LinkFault::delay, 100ms));
+      rack.run_on_node(NodeId{1}, [&](Node& node) {
+        Member& member = *detail::Access::get_member(node);
+        member.port.register_thread();
+        SegmentSample sample = member.segments.load_sample(0);
+        rack.run_on_node(NodeId{0}, [&](Node& competitor) {
+          SegmentTable& segments = detail::Access::get_member(competitor)->segments;
+          SegmentSample own_sample = segments.load_sample(0);
+          while (has_competitor && segments.open_segment(own_sample, kLabel, kSegmentBytes, true)) {
+          }
+        });
+        const Duration start_time = world.scheduler.get_time();
+        EXPECT_NE(member.segments.open_segment(sample, kLabel, 64, true).has_value(),
+                  has_competitor);
+        duration = world.scheduler.get_time() - start_time;
+      });
+    });
+    return duration / 1ms;
+  };
+  EXPECT_LE(measure_attempt(/*has_competitor=*/false), 10'000);
+  const std::int64_t duration_ms = measure_attempt(/*has_competitor=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration_ms, 10'000), "duration_ms");
+}
+
+// A silent crash closes no connection, like a power failure of the node's host.
+TEST(KnownProgressIssueTest, OnlyNodeRejoinsWithinALeaseAfterASilentCrash) {
+  constexpr NodeId kNode{0};
+  const auto measure_rejoin = [&](bool is_silent) {
+    Configuration configuration = make_configuration(1, 64, 1024);
+    configuration.device_count = 4;
+    Duration duration{};
+    run_rack(configuration, [&](World& world, Rack& rack) {
+      rack.get_process(kNode).process.is_crashed = true;
+      if (!is_silent) rack.crash_node(kNode);
+      const Duration start_time = world.scheduler.get_time();
+      rack.start_node(kNode);
+      wait_for_join(world, rack, kNode);
+      duration = world.scheduler.get_time() - start_time;
+    });
+    return duration / 1ms;
+  };
+  EXPECT_LE(measure_rejoin(/*is_silent=*/false), 2000);
+  const std::int64_t duration_ms = measure_rejoin(/*is_silent=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration_ms, 2000), "duration_ms");
+}
+
+}  // namespace
+}  // namespace rackpool::simulation

@@ -1,0 +1,84 @@
+"""Known issues of racks that span several hosts. Each rack directory stands for one host."""
+
+from contextlib import ExitStack, closing
+
+from device_fixtures import get_status, needs_library
+from expected_failures import expect_promise, is_true_within, mark_known_issue
+from outage_faults import enter_network_namespace
+from rack_application import Application
+from rack_driver import BUILD_DIRECTORY, needs_root, wait_until
+from test_native_failover import DEPARTURES, HAS_LEFT_BIT, read_word
+from test_node_ids import start_node, start_pool_process  # noqa: F401
+
+LIBRARY = BUILD_DIRECTORY / "lib/librackpool.so"
+
+
+@mark_known_issue("Only the pool records which host has claimed an automatic id.")
+def test_host_keeps_its_socket_after_a_new_host_joins_an_empty_pool(create_rack, pool, tmp_path):
+    def get_socket():
+        return host.get_node_status(start_node(host, pool))["snapshotter_socket"]
+
+    host = create_rack()
+    # containerd's configuration names this path, and its snapshots are in that directory.
+    configured_socket = get_socket()
+    host.run_command("down", "--keep-pool")
+    pool.run_command("down")
+    pool.run_command("pool", "--detach", listen=pool.address, nodes=3, pool_size="64MiB",
+                     credentials=tmp_path / "credentials")
+    start_node(create_rack(), pool)
+    socket = get_socket()
+    expect_promise(socket == configured_socket, f"{configured_socket} has moved to {socket}")
+
+
+@needs_root
+@mark_known_issue("Only a shard with two copies can move, and two devices keep one.")
+def test_pool_that_is_converted_to_two_machines_uses_both(create_rack, tmp_path):
+    machines = [create_rack() for _ in range(2)]
+    machines[0].run_command("credentials", tmp_path / "credentials")
+    config = tmp_path / "rackpool.toml"
+    config.write_text('[pool]\nnodes = 2\nsize = "64MiB"\nthreads = 1\n'
+                      'credentials = "credentials"\n')
+    addresses = [f"127.0.0.{2 + device}:7470" for device in range(len(machines))]
+    with enter_network_namespace():
+        machines[0].run_command("pool", "--detach", config=config, listen=addresses[0])
+        machines[0].run_command("down", "--keep-pool", reap_timeout=0)
+        for device in reversed(range(len(machines))):
+            machines[device].run_command("pool", "--detach", device=device, config=config,
+                                         pool_address=",".join(addresses))
+        wait_until(lambda: get_status(machines[0])["devices"][0]["replica_count"] != 0)
+        has_share = is_true_within(
+            lambda: get_status(machines[0])["devices"][1]["replica_count"] != 0, timeout_s=8)
+        for machine in machines:
+            machine.run_command("down", reap_timeout=0)
+    expect_promise(has_share, "device 1 has no shard after 8 s")
+
+
+@needs_library
+@mark_known_issue("The host has no process that could flush the application's lines.")
+def test_application_that_is_killed_after_both_units_departs(create_rack, tmp_path):
+    """Without a recorded departure, the other hosts power this one off."""
+    def join_application():
+        application = stack.enter_context(closing(Application(LIBRARY, rack)))
+        assert application.call("join") == "ok"
+        entries = [entry for entry in rack.get_status()["nodes"] if entry["state"] == "live"]
+        return application.process, max(entries, key=lambda entry: entry["id"])
+
+    def has_departed(entry):
+        return (read_word(pool_file, DEPARTURES + 8 * entry["id"])
+                == entry["incarnation"] | HAS_LEFT_BIT)
+
+    server, rack, pool_file = create_rack(), create_rack(), tmp_path / "memory"
+    server.run_command("pool", "--detach", "--standby", pool_file=pool_file, nodes=2,
+                       pool_size="64MiB", renew_deadline="120s")
+    rack.run_command("node", "--detach", node=0, pool_file=pool_file)
+    with ExitStack() as stack:
+        early_process, early_entry = join_application()
+        late_process, late_entry = join_application()
+        early_process.kill()
+        early_process.wait()
+        rack.run_command("leave", node=0)
+        server.run_command("down")
+        late_process.kill()
+    assert has_departed(early_entry)
+    expect_promise(is_true_within(lambda: has_departed(late_entry), timeout_s=4),
+                   "the host has not recorded the application's departure after 4 s")
