@@ -82,14 +82,14 @@ Status write_detached_ports_in_session(const PoolFile& file) {
   return session ? (*session)->end() : Status{};
 }
 
-Result<bool> has_extended_lock(const PoolFile& file, const Layout& layout) {
+Result<bool> has_extended_lock(const WordReader& read_words, const Layout& layout) {
   constexpr std::uint64_t kPartBytes = 256 << 10;
   const std::uint64_t table_bytes = layout.locks.bucket_count * kLineBytes;
   for (std::uint64_t position = 0; position < table_bytes; position += kPartBytes) {
     std::vector<std::uint64_t> grants(std::min(kPartBytes, table_bytes - position) / kWordBytes);
     std::vector<std::uint64_t> extensions(grants.size());
-    RACKPOOL_TRY(file.read_words(layout.lock_grants + position, grants));
-    RACKPOOL_TRY(file.read_words(layout.lock_grants + table_bytes + position, extensions));
+    RACKPOOL_TRY(read_words(layout.lock_grants + position, grants));
+    RACKPOOL_TRY(read_words(layout.lock_grants + table_bytes + position, extensions));
     for (std::size_t index = 0; index < grants.size(); ++index) {
       const PoolOffset offset = layout.lock_grants + position + index * kWordBytes;
       if (strip_canary(offset, grants[index]) != 0 && extensions[index] != 0) return true;
@@ -98,12 +98,8 @@ Result<bool> has_extended_lock(const PoolFile& file, const Layout& layout) {
   return false;
 }
 
-// Reports no error, because a damaged pool must remain deletable.
 void wait_for_extended_locks(const PoolFile& file) {
-  if (const Result<Layout> layout = Layout::parse(file.get_geometry());
-      layout && has_extended_lock(file, *layout).value_or(true)) {
-    get_system_runtime().sleep_for(LeaseTiming(layout->parameters, {}).lock_extension);
-  }
+  wait_for_extended_locks(file.get_geometry(), std::bind_front(&PoolFile::read_words, &file));
 }
 
 // For the `file` back end. A node id does not identify a daemon, since an application can join with
@@ -132,6 +128,13 @@ void wait_for_writers(const PoolFile& file) {
 }
 
 }  // namespace
+
+void wait_for_extended_locks(const Geometry& geometry, const WordReader& read_words) {
+  if (const Result<Layout> layout = Layout::parse(geometry);
+      layout && has_extended_lock(read_words, *layout).value_or(true)) {
+    get_system_runtime().sleep_for(LeaseTiming(layout->parameters, {}).lock_extension);
+  }
+}
 
 Status check_pool_is_unused(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));

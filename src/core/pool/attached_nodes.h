@@ -2,13 +2,22 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
+#include <span>
 
+#include "core/fabric/geometry.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
 
 class PoolFile;
+
+using WordReader = std::function<Status(PoolOffset, std::span<std::uint64_t>)>;
+
+// For a pool that no longer serves. Waits for the end of an extension if a lock has one, or if
+// `read_words` fails. It reports no error, because a damaged pool must remain deletable.
+void wait_for_extended_locks(const Geometry& geometry, const WordReader& read_words);
 
 // Fails with `conflict` if a pool process serves the file, or a node of the `file` back end maps
 // it.

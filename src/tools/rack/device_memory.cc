@@ -9,6 +9,8 @@
 #include "core/base/units.h"
 #include "services/daemon/settings.h"
 #include "services/device/device_snapshot.h"
+#include "services/device/lock_extensions.h"
+#include "services/device/map_file.h"
 #include "services/support/files.h"
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/process.h"
@@ -188,6 +190,16 @@ Status remove_memory_directory(const RackLayout& rack) {
 }
 
 }  // namespace
+
+void wait_for_device_locks(const RackLayout& rack) {
+  std::optional<ShardMap> map;
+  std::vector<fs::path> directories;
+  for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id) {
+    directories.push_back(rack.get_device_memory(id));
+    if (!map) map = device::MapFile(rack.get_device_map_file(id)).get_map();
+  }
+  if (map) device::wait_for_lock_extensions(*map, directories);
+}
 
 Status remove_device_memory(const RackLayout& rack) {
   if (has_device_memory(rack)) RACKPOOL_TRY(remove_memory_directory(rack));

@@ -23,6 +23,8 @@ namespace rackpool::rack {
 // lacks the space, it fails and stops none.
 [[nodiscard]] Status stop_devices_with_deleted_memory(const daemon::RackLayout& rack);
 [[nodiscard]] Status erase_device_memory(const daemon::RackLayout& rack, std::uint32_t device_id);
+// Precedes the deletion of a pool that has served, whose lock extensions the next one would ignore.
+void wait_for_device_locks(const daemon::RackLayout& rack);
 // Removes the memory and the snapshots of all devices, and the record of their conversion.
 [[nodiscard]] Status remove_device_memory(const daemon::RackLayout& rack);
 

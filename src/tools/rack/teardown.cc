@@ -230,7 +230,10 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   // A device's memory is complete at every instant.
   RACKPOOL_TRY(kill_process_trees(devices));
   std::ranges::move(device_processes, std::back_inserter(processes));
-  if (!options.keeps_pool) RACKPOOL_TRY(remove_memory_pool(rack.directory));
+  if (!options.keeps_pool) {
+    wait_for_device_locks(rack);
+    RACKPOOL_TRY(remove_memory_pool(rack.directory));
+  }
   Status persistence = end_interrupted_session(rack.directory / "pool");
   RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy, options.keeps_pool));
   if (persistence && options.keeps_pool) persistence = save_kept_pool(rack);
