@@ -6,7 +6,7 @@
 
 **Cause.** Each attempt downloaded the windows again, and those bytes restarted the timeout.
 
-**Fix.** The progress of a failed attempt no longer counts.
+**Fix.** The bytes of windows no longer count as progress.
 
 **Cost.** None.
 

@@ -12,10 +12,10 @@ if(NOT RACKPOOL_SANITIZER)
   target_link_libraries(device_mutant_test PRIVATE $<TARGET_PROPERTY:device_test,LINK_LIBRARIES>)
 
   function(add_device_mutant_test mutant test)
-    add_test(NAME DeviceMutant.${mutant} COMMAND device_mutant_test --gtest_filter=${test})
-    set_tests_properties(DeviceMutant.${mutant} PROPERTIES LABELS device_test TIMEOUT 600
-                         ENVIRONMENT RACKPOOL_MUTANT=${mutant}
-                         PASS_REGULAR_EXPRESSION "1 FAILED TEST")
+    add_test(NAME DeviceMutant.${mutant}
+             COMMAND env RACKPOOL_MUTANT=${mutant} sh -c "\"$0\" \"$1\" | grep '1 FAILED TEST'"
+                     $<TARGET_FILE:device_mutant_test> --gtest_filter=${test})
+    set_tests_properties(DeviceMutant.${mutant} PROPERTIES LABELS device_test TIMEOUT 600)
   endfunction()
   add_device_mutant_test(order_maps_by_version LineageTest.ForkWithoutALostShard*)
   add_device_mutant_test(seed_without_branch LineageTest.ForkWithoutALostShard*)

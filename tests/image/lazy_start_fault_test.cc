@@ -7,6 +7,7 @@
 #include "image/merged_tree.h"
 #include "rackpool/page_cache.h"
 #include "services/registry/base64.h"
+#include "support/manual_clock.h"
 
 namespace rackpool::image::testing {
 namespace {
@@ -80,6 +81,30 @@ TEST_F(LazyStartFaultTest, ReadTimesOutWhileOnlyTheIndexIsServed) {
   EXPECT_THAT(chain.read(tree.find_file(kOtherPath).value()->get_range(0, byte),
                          std::chrono::steady_clock::now(), std::not_fn(is_removed)),
               FailsWith(ErrorCode::io_error));
+}
+
+TEST_F(LazyStartFaultTest, ReadOutlastsAFailedAttemptAfterRecentProgress) {
+  static ManualClock clock;
+  options_.refetch_clock = &clock;
+  start_rack(1);
+  const auto reference = push_app();
+  // Only the whole layer is served, up to its middle, so that no read can fetch its own span.
+  registry_.set_layer_hook([digest = layer_.digest.to_string(), size = layer_.blob.size()](
+                               const MockRequest& request, MockResponse& response) {
+    if (!request.target.ends_with(digest)) return;
+    if (response.body.size() != size) response = {.status = 503};
+    response.sent_byte_count = size / 2;
+    response.chunk_delay = 3ms;
+  });
+  const Chain chain = start_image(0, reference).value();
+  ASSERT_TRUE(clock.wait_for_waiters());
+  const MergedTree tree(chain.get_tree());
+  std::array<std::byte, 1> byte{};
+  int poll_count = 0;
+  const auto is_needed = [&] { return ++poll_count < 10; };
+  EXPECT_THAT(chain.read(tree.find_file(kOtherPath).value()->get_range(0, byte),
+                         clock.get_time() - 2 * options_.retry_timeout, is_needed),
+              FailsWith(ErrorCode::not_found, "removed"));
 }
 
 TEST_F(LazyStartFaultTest, RestartedNodeReadsThePackWithoutTheRegistry) {

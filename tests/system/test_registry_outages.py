@@ -28,13 +28,15 @@ class FailingHandler(RequestHandler):
     """Answers every request with the server's `status`, unless that is None.
 
     containerd's next request with a method in `statuses_by_containerd_method` sets `status`.
-    Each request first removes and calls the first of `request_callbacks`.
+    Each request first removes and calls the first of `request_callbacks`, and the entry of its
+    blob in `callbacks_by_digest`.
     """
 
     def do_GET(self):
         server = self.server
         if server.request_callbacks:
             server.request_callbacks.pop(0)()
+        server.callbacks_by_digest.pop(self.path.rpartition("/")[2], lambda: None)()
         if self.headers.get("User-Agent", "").startswith("containerd"):
             server.status = server.statuses_by_containerd_method.pop(self.command, server.status)
         return self.send_body(server.status) if server.status else self.handle_request()
@@ -56,7 +58,7 @@ def start_registry(tmp_path):
 
         registry.RequestHandlerClass, registry.status = FailingHandler, None
         registry.push_image, registry.statuses_by_containerd_method = push_image, {}
-        registry.request_callbacks = []
+        registry.request_callbacks, registry.callbacks_by_digest = [], {}
         yield registry
 
 
@@ -222,6 +224,23 @@ def test_failed_pull_leaves_the_tag_at_its_last_digest(start_rack, registry):
     registry.push_image("app", "1", [{"file": b"2"}])
     registry.paths_by_digest[build_image([{"file": b"2"}]).layers[0].digest].write_bytes(b"")
     assert try_pull(rack, tag) != 0
+    registry.status = 503
+    assert rack.run_command("pull", tag).stdout.decode() == f"{tag} {digest.partition('@')[2]}\n"
+
+
+def test_slow_pull_replaces_no_grant_of_a_later_pull(start_rack, registry):
+    rack = start_rack("outage_uses_last_tag = true\n")
+    tag, digest = registry.push_image("app", "1", [{"file": b"1"}])
+    rack.run_command("pull", tag)
+    registry.push_image("app", "1", [{"file": b"2"}])
+
+    def roll_tag_back():
+        registry.push_image("app", "1", [{"file": b"1"}])
+        rack.run_command("pull", tag, node=1)
+
+    registry.callbacks_by_digest[build_image([{"file": b"2"}]).layers[0].digest] = roll_tag_back
+    rack.run_command("pull", tag)
+    assert not registry.callbacks_by_digest
     registry.status = 503
     assert rack.run_command("pull", tag).stdout.decode() == f"{tag} {digest.partition('@')[2]}\n"
 

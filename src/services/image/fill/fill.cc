@@ -178,9 +178,9 @@ void Fill::run_fill() {
                    status.error().describe());
     }
     // An attempt that fails at its end has downloaded the whole image.
-    // Its progress is lost, and no longer extends the timeout of reads.
-    const Duration download_duration =
-        std::max(progress_time_.exchange(TimePoint::min()), attempt_time) - attempt_time;
+    const Duration download_duration = std::max(progress_time_.load(), attempt_time) - attempt_time;
+    // A registry can repeat wrong bytes for ever, so they do not extend the timeout of reads.
+    if (is_invalid) progress_time_ = TimePoint::min();
     const Duration delay =
         get_retry_delay(failure_count, status) +
         download_duration * std::min<std::int64_t>(failure_count - 1, kMaxDownloadDelayFactor);

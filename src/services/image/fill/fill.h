@@ -118,7 +118,7 @@ class Fill {
   std::atomic<bool> is_resolved_{false};
   // Set by `poll_rejection`, before it requests the stop.
   std::atomic<bool> is_rejected_elsewhere_{false};
-  // When any node has last received bytes for the fill's current attempt.
+  // When any node has last received bytes of the pack or the layers.
   std::atomic<TimePoint> progress_time_{TimePoint::min()};
   // Reads of the pack's pages wait for the pack until this time, which its progress renews.
   std::atomic<TimePoint> pack_deadline_{TimePoint::min()};

@@ -378,13 +378,14 @@ Status PageFetcher::fetch_run(const PageRun& run, const FetchControl& control) {
   const std::vector<registry::ByteRange>& windows = image_->index.layers[run.layer_index].windows;
   const std::size_t span_index = reader.find_span_at(run.range.begin);
 
-  // The window and the span are requested at the same time.
+  // The window and the span are requested at the same time. Only the span counts as progress,
+  // because each attempt during an outage of the layer gets the window again.
   CombinedStopSource window_stop_source(control.stop_token, {});
   std::future<Result<std::string>> window_frame;
   if (span_index > 0 && span_index <= windows.size()) {
     window_frame = std::async([&] {
       return fetch_bytes(image_->index.statement.windows, windows[span_index - 1],
-                         {control.report_progress, window_stop_source.get_token()});
+                         {[] {}, window_stop_source.get_token()});
     });
   }
   const auto window = std::make_unique_for_overwrite<Window>();

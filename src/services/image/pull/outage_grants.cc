@@ -94,32 +94,35 @@ class OutageGrants::RepositoryPages {
 
   // `state` is from before the request. Returns whether the reference's grant is up to date.
   [[nodiscard]] bool write_grants(const registry::ResolvedImage& image, Grant grant,
-                                  Duration refresh_interval, const State& state) const {
+                                  Duration refresh_interval, bool needs_exact_time,
+                                  const State& state) const {
     const std::string root_digest = image.resolved_digest.to_string();
     root_digest.copy(grant.root_digest.data(), grant.root_digest.size());
-    const auto is_recent = [&](const std::optional<Grant>& stored) {
-      if (!stored || stored->generation != grant.generation ||
-          stored->supplier_hash != grant.supplier_hash || stored->time > grant.time + kMaxClockSkew)
-        return false;
-      if (stored->root_digest == grant.root_digest)
-        return stored->time > grant.time - refresh_interval;
+    const std::string own_name = get_tag_or_digest(image.reference);
+    const auto is_recent = [&](const std::string& name, const std::optional<Grant>& stored) {
+      if (!stored || stored->time > grant.time + kMaxClockSkew) return false;
       // A grant that preceded the request is older, whatever its host's clock says.
-      return stored->time > grant.time && !(state.grant && state.grant->time == stored->time);
+      if (stored->time > grant.time && !(state.grant && state.grant->time == stored->time))
+        return true;
+      return !(needs_exact_time && name == own_name) && stored->generation == grant.generation &&
+             stored->supplier_hash == grant.supplier_hash &&
+             stored->root_digest == grant.root_digest &&
+             stored->time > grant.time - refresh_interval;
     };
-    if (is_recent(state.grant)) return true;
+    if (is_recent(own_name, state.grant)) return true;
     std::string documents;
     for (const registry::Document& document : image.documents)
       documents.append(document.text).push_back('\0');
     if (!documents.empty()) insert_page(make_documents_name(root_digest), to_bytes(documents));
     bool is_written = true;
-    for (const std::string& name : std::set{get_tag_or_digest(image.reference), root_digest,
-                                            image.manifest_digest.to_string()}) {
+    for (const std::string& name :
+         std::set{own_name, root_digest, image.manifest_digest.to_string()}) {
       const std::optional<Grant> stored = read_state(name).grant;
-      if (is_recent(stored)) continue;
+      if (is_recent(name, stored)) continue;
       const std::string grant_name = make_grant_name(name);
       if (stored) std::ignore = erase_page(pool_, grant_name);
       const bool is_stored = insert_page(grant_name, get_object_bytes(grant));
-      if (name == get_tag_or_digest(image.reference)) is_written = is_stored;
+      if (name == own_name) is_written = is_stored;
     }
     return is_written;
   }
@@ -267,9 +270,12 @@ Result<OutageGrants::Resolution> OutageGrants::resolve_image(const PullRequest& 
                     .time = request_time,
                     .supplier_hash = answers.supplier_hash};
   const Duration refresh_interval = options.outage_grace_period / kRefreshCountPerPeriod;
+  // The time of a tag's grant orders it with a slower pull of another digest.
+  const bool needs_exact_time = !reference.digest && options.outage_uses_last_tag;
   const auto write_grants = [=, this](const registry::ResolvedImage& pulled) {
     const bool is_written =
-        grant.generation != 0 && pages.write_grants(pulled, grant, refresh_interval, state);
+        grant.generation != 0 &&
+        pages.write_grants(pulled, grant, refresh_interval, needs_exact_time, state);
     if (!is_written && !pulled.reference.digest)
       erase_page_now_or_later(grant_name, pulled.resolved_digest.to_string());
   };
