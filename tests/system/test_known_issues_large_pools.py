@@ -14,7 +14,7 @@ import pytest
 from container_fixtures import get_memory_bytes
 from device_fixtures import (KEY_COUNT, get_status, inject_device_fault, needs_library,
                              start_devices, wait_for_repair)
-from expected_failures import expect_promise, mark_known_issue
+from expected_failures import expect_promise, is_true_within, mark_known_issue
 from known_issue_fixtures import run_with_timeout
 from rack_application import Application
 from rack_driver import BUILD_DIRECTORY, needs_root, wait_until
@@ -84,8 +84,9 @@ def test_slow_unmapping_of_a_replica_fences_no_reader(make_rack, command):
         assert read_keys() == {"not_found"}
         with delay_system_call([application.process.pid], "mremap", "6s", os.devnull, "-f"):
             rack.run_command(*command)
-            replies = read_keys()
-    expect_promise(replies == {"not_found"}, f"the lookups returned {replies}")
+            # A node sends its lookups to the devices until it maps the new members.
+            is_fenced = is_true_within(lambda: "fenced" in read_keys(), timeout_s=30)
+    expect_promise(not is_fenced, "a lookup returned fenced")
 
 
 @mark_known_issue("A successor waits until the kernel has freed the executor's page tables.")
