@@ -13,3 +13,6 @@ mirror, end the grace.
 **Cost.** A grant page has 8 more bytes. A shorter one reads as having no supplier.
 
 **Test.** `test_refusal_of_the_supplying_mirror_ends_the_grace`.
+
+**Blobs.** The test of this fix found that a mirror's 401 for a layer still kept the grace. It now counts in the same way
+(`test_refusal_of_a_layer_by_the_supplying_mirror_ends_the_grace`).

@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `test_refused_client_certificate_is_no_outage`.
+
+**TLS 1.3.** The test of this fix still got 196 of 300 pulls through: the server's reset overtakes its alert. So with a client certificate,
+a new connection that is reset before its first response is retried, but is no outage. A balancer that resets such connections during a real
+outage thus gives no grace.

@@ -128,6 +128,20 @@ TEST_F(TenantCountTest, ADamagedOwnQuotaIsRestoredFromItsRecord) {
   }
 }
 
+TEST_F(TenantCountTest, ARecountKeepsAQuotaThatHasChangedWithoutItsRecord) {
+  Session session = get_or_throw(observer_.back().open_session());
+  get_or_throw(set_own_quota(session, "changed", /*max_bytes=*/0, /*max_key_count=*/7));
+  get_or_throw(set_own_quota(session, "cleared", /*max_bytes=*/0, /*max_key_count=*/7));
+  ASSERT_TRUE(member_->tenants.try_store_quota(get_tenant_id(member_->layout, "changed"), {0, 9}));
+  ASSERT_TRUE(member_->tenants.try_store_quota(get_tenant_id(member_->layout, "cleared"), {}));
+  member_->tenants.request_recount(RecountNeed::immediate);
+  const auto get_limit = [&](const char* tenant) {
+    return get_or_throw(load_tenant_quota(session, tenant)).max_key_count;
+  };
+  ASSERT_TRUE(wait_until([&] { return get_limit("cleared") == 7; }));
+  EXPECT_EQ(get_limit("changed"), 9);
+}
+
 TEST_F(TenantCountTest, EachChangedBitOfACountIsDetected) {
   for (const PoolOffset offset : {member_->layout.tenants + kWordBytes, PoolOffset{1 << 30}}) {
     for (const std::int64_t count : {-5, 0, 1, 1 << 30}) {

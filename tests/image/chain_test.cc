@@ -126,6 +126,7 @@ TEST_F(ChainTest, DamagedPageIsRefetched) {
 }
 
 TEST_F(ChainTest, RefetchNeverServesOtherBytes) {
+  options_.retry_timeout = std::chrono::seconds(2);
   start_rack(1);
   const Chain chain = mount_image(0, reference_).value();
   evict_all_pages();
@@ -133,7 +134,8 @@ TEST_F(ChainTest, RefetchNeverServesOtherBytes) {
       [](const MockRequest&, MockResponse& response) { response.body[5000] ^= 1; });
   EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::corrupt, "digest mismatch"));
   registry_.set_layer_hook({});
-  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
+  // A read right after an expired one counts as its repeat.
+  EXPECT_TRUE(wait_until([&] { return verify_refetched_files(chain, layer_).has_value(); }));
 }
 
 TEST_F(ChainTest, RefetchUsesTheTenantsCurrentCredentials) {

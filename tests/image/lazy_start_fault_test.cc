@@ -64,6 +64,17 @@ TEST_F(LazyStartFaultTest, DamagedCopyOfTheBlobRejectsNoIndex) {
   expect_verification_after_wrong_bytes(blob, 4);
 }
 
+TEST_F(LazyStartFaultTest, RefetchOutlastsAnErrorPage) {
+  start_rack(1);
+  const Chain chain = mount_image(0, push_app()).value();
+  evict_all_pages();
+  registry_.set_layer_hook(
+      [count = std::make_shared<std::atomic<int>>()](const MockRequest&, MockResponse& response) {
+        if (++*count <= 3) response = {.body = "<html>Down for maintenance</html>"};
+      });
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+}
+
 TEST_F(LazyStartFaultTest, ReadTimesOutWhileOnlyTheIndexIsServed) {
   options_.retry_timeout = 6s;
   start_rack(1);

@@ -55,6 +55,29 @@ def test_new_pool_lists_its_restored_tokens_and_learns_of_revocations(make_rack,
     assert list_tokens(target) == token_ids[2:]
 
 
+def test_newer_backup_revokes_the_tokens_of_an_older_one(make_rack):
+    source, target = make_rack(1, "32MiB"), make_rack(1, "32MiB")
+    revoked_id = create_token(source)
+    import_all_tenants(target, export_all_tenants(source))
+    source.run_command("token", "revoke", tenant="acme")
+    later_id = create_token(source)
+    assert f"Revoked token {revoked_id}" in import_all_tenants(target, export_all_tenants(source))
+    assert list_tokens(target) == [later_id]
+
+
+def test_token_limit_of_one_tenant_skips_no_other_tenant(make_rack):
+    source, target = make_rack(1, "32MiB"), make_rack(1, "32MiB", "fast")
+    create_token(source)
+    other_id = create_token(source, "other")
+    source.run_command("quota", tenant="other", keys=7)
+    for _ in range(100):
+        create_token(target)
+    target.expect_error(5, 'tenant "acme"', "import", "--all-tenants", "-",
+                        input=export_all_tenants(source))
+    assert list_tokens(target, "other") == [other_id]
+    assert get_quota(target, "other")["max_key_count"] == 7
+
+
 def test_import_restores_own_quotas(make_rack):
     source, target = make_rack(1, "32MiB"), make_rack(1, "32MiB")
     source.put_value("key", b"value", tenant="acme")

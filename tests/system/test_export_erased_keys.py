@@ -7,7 +7,7 @@ from ctypes import byref, c_size_t
 
 import pytest
 
-from rack_driver import IS_SANITIZED
+from rack_driver import IS_SANITIZED, needs_root
 from test_consistent_export import (ACCOUNT_COUNT, VALUE_BYTES, Key, Ledger, Write,
                                     start_blocked_export)
 
@@ -89,6 +89,19 @@ def test_a_backup_restores_no_key_that_was_scanned_and_then_erased(make_rack):
         stream = head + export.communicate()[0]
     target.run_command("import", "-", input=stream)
     assert get_key_count(target) == 1
+
+
+@needs_root
+def test_scanned_keys_take_no_space_that_the_export_needs(make_rack, tmp_path):
+    rack = make_rack(1, cache_mode="fast")
+    with Ledger(rack) as ledger:
+        for first in range(0, 18_000, 60):
+            ledger.publish_balances(*(((b"%d" % index).ljust(1000), 1)
+                                      for index in range(first, first + 60)))
+    size = len(rack.run_command("export", "-", tenant="bank").stdout) + (1 << 20)
+    subprocess.run(["unshare", "--mount", "sh", "-c",
+                    f'mount -t tmpfs -o size={size} tmpfs "$0" && exec "$@"', tmp_path,
+                    *rack.build_command("export", tmp_path / "backup", tenant="bank")], check=True)
 
 
 @pytest.mark.parametrize("has_temporary_directory", [True, False])

@@ -21,6 +21,7 @@ def test_refused_client_certificate_is_no_outage(make_rack, tmp_path):
         registry.push_image("app", image)
         reference = f"{registry.host}/app@{image.digest}"
         (tmp_path / "rack.toml").write_text(
+            '[registry]\nretry_delay = "1ms"\n'
             f'[registry.hosts."{registry.host}"]\nca_file = "{registry.ca_file}"\n'
             f'client_certificate_file = "{certificate}"\nclient_key_file = "{key}"\n')
         rack = make_rack(nodes=1, config=tmp_path / "rack.toml")
@@ -28,8 +29,9 @@ def test_refused_client_certificate_is_no_outage(make_rack, tmp_path):
         registry.stop_server()
         shutil.copy(create_certificate(tmp_path, "other")[0], client_ca_file)
         registry.start_server()
-        result = rack.run_command("pull", reference, check=False)
-        assert result.returncode == 1 and "alert" in result.stderr
+        # The reset of the connection overtakes the alert in only some of the pulls.
+        assert {rack.run_command("pull", reference, check=False).returncode
+                for _ in range(30)} == {1}
 
 
 @needs_root

@@ -36,7 +36,8 @@ class FailingHandler(RequestHandler):
         server = self.server
         if server.request_callbacks:
             server.request_callbacks.pop(0)()
-        server.callbacks_by_digest.pop(self.path.rpartition("/")[2], lambda: None)()
+        server.callbacks_by_digest.pop(self.path.partition("?")[0].rpartition("/")[2],
+                                       lambda: None)()
         if self.headers.get("User-Agent", "").startswith("containerd"):
             server.status = server.statuses_by_containerd_method.pop(self.command, server.status)
         return self.send_body(server.status) if server.status else self.handle_request()
@@ -257,6 +258,21 @@ def test_refusal_of_the_supplying_mirror_ends_the_grace(start_rack, registry, st
         assert try_pull(rack, digest, node=1) == 0
         registry.status = status
         assert try_pull(rack, digest) != 0
+        registry.status = 503
+        assert try_pull(rack, digest, node=1) != 0
+
+
+def test_refusal_of_a_layer_by_the_supplying_mirror_ends_the_grace(start_rack, registry):
+    digest = registry.push_image("app", "1", [{"file": b"1"}])[1]
+    tag = registry.push_image("app", "2", [{"file": b"2"}])[0]
+    with reserve_port("127.0.0.1") as closed_port:
+        host = f"127.0.0.1:{closed_port.getsockname()[1]}"
+        rack = start_rack(f'[registry.hosts."{host}"]\nmirrors = ["http://{registry.host}"]\n')
+        digest, tag = (name.replace(registry.host, host) for name in (digest, tag))
+        rack.run_command("pull", digest)
+        registry.callbacks_by_digest[build_image([{"file": b"2"}]).layers[0].digest] = (
+            lambda: setattr(registry, "status", 401))
+        assert try_pull(rack, tag) != 0
         registry.status = 503
         assert try_pull(rack, digest, node=1) != 0
 

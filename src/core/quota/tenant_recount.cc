@@ -189,7 +189,8 @@ void TenantRecount::restore_quota(const BucketArray& buckets, Slot slot, Bytes o
     const auto index = std::ranges::find(words_, slot.get_word()) - words_.begin();
     return port_.load_word(buckets.offset + index * kWordBytes) == slot.get_word();
   };
-  if (!quota || table_.load_tenant(tenant).quota == *quota || !is_linked() ||
+  // An intact entry stays, because a command of release 0.3.0 changes only the table.
+  if (!quota || table_.load_tenant(tenant).quota != OwnQuota{} || !is_linked() ||
       !table_.try_store_quota(tenant, *quota) || is_linked())
     return;
   if (table_.try_store_quota(tenant, {})) table_.request_recount(RecountNeed::immediate);

@@ -225,21 +225,35 @@ Status revoke_tokens(Session& session, std::string_view tenant,
   return status;
 }
 
-// The export's markers come last, since they would make its own tokens look revoked.
+// Revocations come first, to make room. The markers of the export's valid tokens come last, since
+// they would make those look revoked.
 Status import_tokens(Session& session, const TokenValues& values, const TokenReporter& report) {
-  for (const auto& [name, value] : values) {
-    if (value && is_valid_tenant(name))
-      RACKPOOL_TRY(import_list(session, name, *value, values, report));
-  }
+  std::vector<TokenHash> valid_hashes;
   for (const auto& [name, value] : values) {
     if (name.size() != kMaxTenantBytes + sizeof(TokenHash)) continue;
-    const std::vector<TokenHash> hashes = decode_hashes(name.substr(kMaxTenantBytes));
-    const bool was_revoked_in_export = name[0] == kTokenFiller && !value;
-    if (name[0] == kMarkerFiller || was_revoked_in_export)
-      RACKPOOL_TRY(mark_hashes(session, hashes));
-    if (was_revoked_in_export) RACKPOOL_TRY(erase_token(session, hashes[0]));
+    const TokenHash hash = decode_hashes(name.substr(kMaxTenantBytes))[0];
+    if (const auto token = values.find(make_token_name(hash));
+        token != values.end() && token->second) {
+      if (name[0] == kMarkerFiller) valid_hashes.push_back(hash);
+      continue;
+    }
+    RACKPOOL_TRY(mark_hashes(session, {&hash, 1}));
+    const Status status = session.erase({kTokenTenant, make_token_name(hash)});
+    if (!has_error(status, ErrorCode::not_found)) RACKPOOL_TRY(status);
+    if (status) report("", hash, /*is_revoked=*/true);
   }
-  return {};
+  Status status;
+  for (const auto& [name, value] : values) {
+    if (!value || !is_valid_tenant(name)) continue;
+    Status list_status = import_list(session, name, *value, values, report);
+    if (!has_error(list_status, ErrorCode::full)) RACKPOOL_TRY(list_status);
+    if (!list_status && status) {
+      status = make_error(ErrorCode::full, fmt::format("cannot restore a token of tenant {:?}: {}",
+                                                       name, list_status.error().message));
+    }
+  }
+  RACKPOOL_TRY(status);
+  return mark_hashes(session, valid_hashes);
 }
 
 }  // namespace rackpool::gateway

@@ -40,8 +40,9 @@ using TokenHash = std::array<unsigned char, 32>;
 using TokenValues = std::map<std::string, std::optional<std::string>, std::less<>>;
 using TokenReporter =
     std::function<void(std::string_view tenant, const TokenHash& hash, bool is_revoked)>;
-// Adds the valid tokens of `values`, except those that this pool has revoked, and keeps the pool's
-// other tokens. Calls `report` for each that it restores or skips as revoked.
+// Adds the valid tokens of `values`, except those that this pool has revoked, and revokes those
+// whose marker alone is in `values`. It keeps the pool's other tokens. Calls `report` for each that
+// it restores or skips, and with an empty `tenant` for each that it revokes.
 [[nodiscard]] Status import_tokens(Session& session, const TokenValues& values,
                                    const TokenReporter& report);
 

@@ -59,7 +59,13 @@ std::uint64_t hash_endpoint(const Endpoint& endpoint) {
 
 void record_answer(const Endpoint& endpoint, const Failure& failure,
                    const RepositoryRequest& request) {
-  if (request.selection) request.selection->is_denied |= is_registry_denial(endpoint, failure);
+  if (EndpointSelection* const selection = request.selection) {
+    selection->is_denied_by_mirror |=
+        endpoint.is_mirror && failure.error.code == ErrorCode::access_denied;
+    selection->has_outage |= failure.is_server_down && !endpoint.is_mirror;
+    selection->is_denied |= is_registry_denial(endpoint, failure) ||
+                            (selection->is_denied_by_mirror && selection->has_outage);
+  }
   if (!request.answers) return;
   RegistryAnswers& answers = *request.answers;
   const bool is_missing = failure.error.code == ErrorCode::not_found;

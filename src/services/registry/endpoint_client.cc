@@ -97,7 +97,9 @@ Failure classify_outcome(const HttpOutcome& outcome, const std::string& origin) 
                                  : classify_transport_failure(outcome, origin);
   if (has_response) failure.status = outcome.response.status;
   if (outcome.failure == TransportFailure::cancelled) failure.scope = Scope::call;
-  failure.is_server_down = has_response ? failure.status >= 500 : failure.scope == Scope::attempt;
+  failure.is_server_down =
+      has_response ? failure.status >= 500
+                   : failure.scope == Scope::attempt && !outcome.may_be_certificate_refusal;
   failure.max_idle_duration = outcome.max_idle_duration;
   return failure;
 }

@@ -16,7 +16,10 @@ struct EndpointSelection {
   std::size_t endpoint_count = 0;
   // Set by the client: whether the registry itself has answered a request with 401, 403 or 404. A
   // mirror's outage or a later request can hide that in the call's result.
+  // It is also set if a mirror has answered 401 or 403 while the registry has an outage.
   bool is_denied = false;
+  bool is_denied_by_mirror = false;
+  bool has_outage = false;
 };
 
 // Calls `transfer` with an EndpointSelection for Client::stream_blob or stream_blob_range. While it

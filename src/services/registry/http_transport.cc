@@ -355,6 +355,9 @@ HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const Tls
   outcome.uses_proxy = exchange.uses_proxy;
   outcome.is_header_timeout =
       outcome.failure == TransportFailure::stalled && !exchange.has_status_line;
+  outcome.may_be_certificate_refusal = request.url.is_tls && !tls.client_certificate_pem.empty() &&
+                                       new_connection_count > 0 && !exchange.has_status_line &&
+                                       (code == CURLE_SEND_ERROR || code == CURLE_RECV_ERROR);
   outcome.max_idle_duration = get_max_idle_duration(exchange);
   curl_easy_reset(handle.get());
   if (code == CURLE_OK) release_handle(std::move(key), std::move(handle));

@@ -104,6 +104,8 @@ struct HttpOutcome {
   bool uses_proxy = false;
   // Whether the exchange has stalled before its status line.
   bool is_header_timeout = false;
+  // In TLS 1.3, the reset that follows the refusal of a client certificate can overtake its alert.
+  bool may_be_certificate_refusal = false;
   // The longest interval without progress, as `stall_timeout` defines it.
   Duration max_idle_duration{};
 };

@@ -59,13 +59,18 @@ std::size_t ReservedImport::get_token_value_count() const {
 }
 
 Status ReservedImport::apply_records(Session& session) const {
-  RACKPOOL_TRY(gateway::import_tokens(
+  Status token_status = gateway::import_tokens(
       session, token_values_,
       [](std::string_view tenant, const gateway::TokenHash& hash, bool is_revoked) {
+        if (tenant.empty()) {
+          std::cerr << "Revoked token " << gateway::format_token_id(hash)
+                    << ", which the export lacks\n";
+          return;
+        }
         std::cerr << (is_revoked ? "Skipped revoked token " : "Restored token ")
                   << gateway::format_token_id(hash) << " of tenant '" << escape_text(tenant)
                   << "'\n";
-      }));
+      });
   for (const auto& [tenant, quota] : quotas_) {
     const Status status = apply_quota_record(session, tenant, to_bytes(quota));
     // This pool may enforce no quotas, or have a smaller table.
@@ -74,7 +79,7 @@ Status ReservedImport::apply_records(Session& session) const {
     std::cerr << (status ? "Restored" : "Skipped") << " the quota of tenant '"
               << escape_text(tenant) << (status ? "'" : "': " + status.error().message) << '\n';
   }
-  return {};
+  return token_status;
 }
 
 }  // namespace rackpool::cli

@@ -9,6 +9,8 @@ namespace rackpool::cli {
 namespace {
 
 constexpr std::size_t kMaxMemoryBlockCount = 32;
+// It exceeds what all threads write to the export between two blocks of keys.
+constexpr std::uintmax_t kMinFreeBytes = 64 << 20;
 constexpr std::size_t kLookupBatchSize = 512;
 
 // Appends an erasing record to `output` for each absent key of the first batch of `payload`. An
@@ -47,8 +49,13 @@ void ScannedKeys::write_file_block(std::string_view payload) {
     file_status_ = create_unnamed_file(path_, file_);
     writer_ = std::make_unique<BackupWriter>(file_.get(), path_);
   }
-  if (file_status_) file_status_ = writer_->write_block(payload);
   // The export may need the space.
+  std::error_code error;
+  if (const auto directory = std::filesystem::path(path_).parent_path();
+      file_status_ && space(directory, error).available < kMinFreeBytes) {
+    file_status_ = make_error(ErrorCode::full, concatenate(directory, " has under 64 MiB free"));
+  }
+  if (file_status_) file_status_ = writer_->write_block(payload);
   if (!file_status_) file_.reset();
 }
 

@@ -30,9 +30,10 @@ Duration get_retry_delay(std::uint64_t failure_count) {
                   kMaxRetryDelay);
 }
 
+// Wrong bytes may be an error page with status 200.
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::io_error || error.code == ErrorCode::unavailable ||
-         error.code == ErrorCode::full;
+         error.code == ErrorCode::full || error.code == ErrorCode::corrupt;
 }
 
 }  // namespace
