@@ -15,9 +15,16 @@ marks the slot as for a check, and the tombstone becomes garbage.
 
 **Tests.** `test_watch_and_del_share_their_round_trips`, `PlaceholderTest.AtomicChecksAndErasesOfItsKeyKeepIt`.
 
-## What cannot be fixed
+## What remains
 
-A dead gateway's placeholders hold their quota for 10 s, and a watch that is not renewed for 5 s may abort. The pool cannot tell a stalled
-gateway from a dead one. So some time must pass before it frees a placeholder, and a longer stall loses it. The key's writes then leave no trace,
-so that `EXEC` must abort. Another time to live only moves both limits together. Tying placeholders to the node's lease would free them sooner, but
-abort every watch after a pause of 1 s.
+A dead gateway's placeholders hold their quota for 10 s, and a watch that is not renewed for 5 s may abort.
+
+Only one case is forced. A node that is fenced for longer than some timeout cannot be told from a dead one, so its placeholders must go. The key's writes then
+leave no trace, so that `EXEC` must abort. The model-run test of the fixes for the gateway argued that the rest can be fixed. None of this was tried:
+
+- While a node renews its lease, the pool can tell its stalled gateway from a dead one. A slow command or [a busy event loop](busy-gateway-aborts-watches.md) is
+  such a stall. Renewal on another thread would fix it.
+- A timer alone loses the watches of a stalled gateway, and the lease alone aborts every watch after a pause of 1 s. Keeping a placeholder while the lease lives,
+  and for 10 s after it, has neither drawback.
+- The memory must be held for a while, but the quota need not be: a write that lacks room could evict the placeholders of a fenced node. That aborts only the watches
+  of fenced nodes in a full quota, and the manual already allows an abort when the tenant is out of bytes.

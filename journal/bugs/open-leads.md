@@ -1,0 +1,94 @@
+# Open leads
+
+What the model-run fixes, tests and reviews after release 0.3.0 left untested or unverified. A lead comes from reading the code unless it says that it was seen,
+and a later change may have removed it. Confirmed bugs are in the [known issues](../../docs/known-issues.md).
+
+## Leads
+
+**Several devices**
+- Erased drained devices that start while no other device reaches them still create a second pool, which nodes that list only them join. The same should follow if the first devices fail in turn and are replaced together.
+- An excluded device that misses over 32 partial seedings may need `down`. So may one that stops just after storing a map that no peer saw, once the others have seeded without it.
+- A drained machine that is reused without `down` in a smaller rack hangs it.
+- A conversion while an operator's etcd with an earlier pool's map is down may delete the kept pool.
+- If the other copy's device dies within 2 s of a disk's failure, the shard waits for that disk.
+- If a replaced device's old IP address drops packets silently, an idle node's old connection can stall for 2 s.
+- A converted `file` pool keeps its tick of 4 ms over TCP, where a new pool has 16 ms, so it should renew four times as often.
+- Seen: `device add` once stalled on 0.3.0 with no move, for an unknown cause; 28 contended runs of the new code passed. On three overloaded cores, 175 calls in 11 minutes exceeded 500 ms in drains, and 7 exceeded 2 s in failovers (J26).
+- Not examined: `pool.etcd` that lists two clusters, the ignored `cluster_id`, the renamed flag of etcd 3.7, links that lose only large packets, and devices that starve their etcd members.
+
+**Stops, backups and resizes**
+- A kill just after a start retires its snapshot, followed by a power failure, loses the pool.
+- The last `leave` reserves no disk space, so ignoring its error and rebooting loses the pool.
+- `down --keep-pool` exits with 0 beside an attached application, whose own `leave` saves the pool.
+- `restore` may not recover index levels after a killed growth, or in a full pool. One that is killed late does not repeat its report of lost values.
+- An export file does not record that it is incomplete; only the command's message and exit code do.
+- A token that 0.3.0 revoked is recognised only while its list names it. Own quotas that 0.3.0 set are not repaired, and writes are admitted until a lost quota's recount.
+- A `resize` that is killed during a failed start still skips that node.
+- Not examined: the sizes of `resize` after a power failure, `resize` beyond a cgroup's memory limit, `repair` and `tenants` exiting with 4 on stopped pools, and the 30-minute limit of `reboot.target`.
+
+**Values and expiry**
+- An upgraded tail with a wrong clock behind a head of 0.3.0 may get a wrong time.
+- A native pool that moves to a host which was no standby compares wall clocks. The manual says so, but it is not shown to be forced.
+- The library, the C API and `rackpool put` compute the expiry before they wait for space, so that wait counts against the time to live.
+- A read's erase of an expired value waits for another call's key reservation.
+- A deferred recount waits 64 µs for each bucket on one node: hours for the largest index, and for ever if all nodes are short-lived.
+- Seen: `get_batch` of 256 keys beside 8 atomic writers, on links delayed by 5 ms and busy cores, took 6 to 9 s, and 5.9 s without erases. The predicted `timeout` occurred in none of 10 runs.
+- Not examined: the race in `claim_node_id`, a refusal that a restart repeats, and the earlier leads about waits and fences only.
+
+**Gateway**
+- A failed `compute_expiry` also fails the plain `SET`s of its batch.
+- A client that has mistyped its password can starve.
+- The manual's "once or never" for `UNKNOWN` now covers a partial `DEL`.
+- go-redis is believed to repeat a whole pipeline whose first reply is `TRYAGAIN`, although later commands of it can have taken effect.
+- One tenant in 2,002 shares another's signature, and waits with it.
+- Seen: contended transactions block their own tenant for up to 5 s each, and one pipeline took 11.7 s under jitter.
+- `EXPIRE` in a full pool, and a writing `EXEC` that reads an absent key at a full quota, get `OOM`. Both are only documented.
+- Not examined: the gateway's undocumented conditions.
+
+**Images and Kubernetes**
+- One lost shard may reject a correct start index, if another shard accepts the mark.
+- A second confirmed tree may keep a removed secret.
+- The installer also removes an imported image whose archive had a `NAME@DIGEST` name.
+- With `AlwaysPullImages`, an upgrade with wrong registry settings passes the installer's health check, and its repair pod cannot be pulled.
+- `uninstall_host` rewrites the taint service's kubeconfig before its drain check. A node that has moved to another release keeps getting the first release's removal jobs.
+- containerd's forwarded pull does not use a mirror that only the node's settings name, even with `fall_back_to_registry = false`.
+- An HTTP proxy's 403 or 407 for `CONNECT` counts as a registry outage.
+- Not examined: a full disk that hides a wrong start index (needs a forged one), "invalid" outliving "rejected" (needs the eviction of one page), other losses of a provisional record, and three earlier leads that only delay or refuse a start.
+
+## Known issues that can be fixed
+
+A second reader found fixes possible for [V1](lock-across-replaced-pool.md), by a wait in `create_pool`, and for [V2](torn-file-splits-atomic-publishes.md), by a new pool format.
+A fix of V3 with a new pool format was only designed. One attempt at F7 was fenced in 5 of 5 runs, and no code was tried for D1. The arguments for D1, D3 and D4 were handed in without a second reader.
+
+## Tests that check less than before
+
+| Test | What it no longer checks |
+|---|---|
+| `ARestoreReportsDamagedSlots` | The count of damaged slots |
+| `ADamagedTimeWordExpiresNothingEarly` | Anything: a running executor never rereads the line |
+| `TheDowntimeOfAllNodesCountsOnce` | The wall clock, in half of its seeds |
+| `NoExclusionFollowsAConfirmation` | The time from the store's change |
+| `MemoryOfAnEarlierPoolReplacesNoPool` | That the pool serves: it expects the whole pool to stay down |
+| `check_mutant_names.sh` | The mutants of `src/services` |
+| `KeyReservationTest`, which replaced the test of F8 | That no unrelated key waits: it tolerates 5 false positives in 1,000 |
+| The tests with `SocketlessClient` | The timed refresh of tokens |
+| `test_watch_outlasts_slow_commands_of_its_tenant` | The renewal of placeholders, because its `WATCH` is now too fast |
+
+## Not verified when the changes were made
+
+- **Everywhere:** sanitizer builds before CI, and real systemd.
+- **Devices:** 1,000 nodes; the growth of etcd's ramfs over days; `is_redundant` beside a full disk without root. `has_reports_for_seed` guards against stale data, but is not in `map_store.pml`.
+  The rolling upgrade, downgrade and second upgrade with 0.3.0 passed once, in a test that is not committed. The five disk cases of `test_device_health.py` fail on 0.3.0 for another reason, a disk that is too small for its etcd.
+- **Failed once at a load near 130, for an unproven cause:** both cases of `test_fourth_voter_is_removed_after_a_cancelled_drain`, `test_down_saves_running_devices_after_a_logout[file]` (its `find -delete`),
+  and `test_container_reads_while_a_device_is_erased[file-none]` (1% over its bound).
+- **Snapshots of pools:** the sweeps of kills and `EIO` cover functions, not whole commands or lost unsynced pages. The library's new tests may fail on 0.3.0 only because its `leave` returns nothing.
+  The simulator, the promise, migration and packaging tests, most of `core_test`, and the chart with version 0.4.0 were left to CI.
+- **Backups:** mutants, `torture`, and exports at scale; the cost of an export's second lookups; real kills during the recovery of levels; the TCP wait before a read-only export after a kill of the pool process;
+  that the new tests of lost devices, lost directories and tokens without a marker fail without their fixes.
+- **Expiry:** devices with different clocks outside the simulator. The `file` link's fallback for an executor of 0.3.0 had one manual run, and an upgraded node's `unavailable` only the simulator.
+  A put with an expiry took about 5 ms instead of 1 ms on three TCP devices and three loaded cores, although its request takes 0.66 ms; polling is the unconfirmed cause. The gateway's one request for the time in each batch was not counted.
+- **Gateway:** racks mixed with nodes of 0.3.0; `native`; `test_gateway_bounds.py` against 0.3.0; the order of pipelined `GET`s under load, and most simulator tests, after the change of the clock;
+  the delay of other tenants by an `MSET` of 64 MiB. `INCR` fell from 29,000 and 66,000 to 22,000 and 35,000 a second in two noisy runs.
+  `IPV6_V6ONLY`, the retry of a certificate's reload, the charge of TLS buffers and the timeout of an incomplete request changed without tests.
+- **Known issues:** the commands in the rows F5, F11, I18 and J31 were not rerun. The tests of I22, J22, J24 and J29 were not run without their triggers. That of F23 counts mapped bytes, not time;
+  those of S15, S16 and J26 delay a system call with strace; those of J17, S9, F25 and F26 show the cause in the simulator, not the original load. I20 has one measurement.

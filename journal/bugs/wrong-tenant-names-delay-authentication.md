@@ -1,0 +1,16 @@
+# Wrong passwords with distinct tenant names delay every new connection
+
+**Found by** the model-run test of the fixes for the gateway. **The fix is open** (F24). It remains from
+[the fix for wrong passwords](wrong-passwords-delayed-all-tenants.md) (a85fc29a). Release 0.3.0 has it too, with 7.6 s.
+
+**Promise.** No client's call makes another tenant wait.
+
+**How it showed.** With round trips of 5 ms, 900 connections each sent one `AUTH unknownN wrong`. A valid `AUTH` then took 10.4 s, which is all of the
+authentication timeout. If they named one tenant, it took 0.04 s.
+
+**Cause.** `TenantStore::find_tokens` shares a read only between requests for one tenant name. The first attempts of all connections run in order, each with
+its own round trips. `test_wrong_passwords_delay_no_valid_one_and_time_out` sends the same names on all connections, so they share their reads.
+
+**Fix idea, not tried.** Look the tokens of all pending `AUTH`s up in one batch.
+
+**Test:** `test_wrong_tenant_names_delay_no_valid_authentication`, an expected failure.
