@@ -24,6 +24,15 @@ class Lookup(ctypes.Structure):
                 ("version", ctypes.c_uint64 * 2), ("code", ctypes.c_int)]
 
 
+PageLoader = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_uint64, ctypes.c_void_p,
+                              ctypes.c_size_t)
+
+
+class PageSource(ctypes.Structure):
+    _fields_ = [("key", Key), ("size", ctypes.c_uint64), ("load", PageLoader),
+                ("context", ctypes.c_void_p)]
+
+
 class Application:
     """Each call returns the name of its result code, apart from a `get` that succeeds."""
 
@@ -53,6 +62,25 @@ def serve_after_main_thread(library, rack_directory):
     serve_requests(library, rack_directory)
 
 
+def read_pages(library, session, size_mib):
+    """Reads a source of `size_mib`, and returns how many bytes of it were not in the pool."""
+    loaded_sizes = []
+
+    def load_bytes(_context, _position, output, size):
+        ctypes.memset(output, 7, size)
+        loaded_sizes.append(size)
+        return 0
+
+    source = PageSource(Key(b"default", b"source", 6), size_mib << 20, PageLoader(load_bytes))
+    buffer = ctypes.create_string_buffer(1 << 20)
+    for index in range(size_mib):
+        assert library.rackpool_read_pages(session, ctypes.byref(source),
+                                           ctypes.c_uint64(index << 20), buffer,
+                                           ctypes.c_size_t(len(buffer))) == 0
+        assert buffer.raw == b"\7" * len(buffer)
+    return sum(loaded_sizes)
+
+
 def serve_requests(library, rack_directory):
     node, session = ctypes.c_void_p(), ctypes.c_void_p()
     for line in sys.stdin:
@@ -68,6 +96,9 @@ def serve_requests(library, rack_directory):
         elif operation == "exit_main_thread":
             threading.Thread(target=serve_after_main_thread, args=(library, rack_directory)).start()
             ctypes.CDLL(None).syscall(SYS_EXIT, 0)
+        elif operation == "read_pages":
+            print(read_pages(library, session, *arguments), flush=True)
+            continue
         elif operation == "chroot":
             os.chroot(*arguments)
             code = 0

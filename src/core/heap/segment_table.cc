@@ -185,25 +185,44 @@ std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample, 
     port_.load_words(layout_.geometry.get_permission_offset(SegmentId(first)), words);
     const auto free_word = std::ranges::find(words, 0);
     if (free_word != words.end()) {
-      if (auto segment = try_claim(SegmentId(first + (free_word - words.begin())), label))
+      if (auto segment = try_claim(SegmentId(first + (free_word - words.begin())), label).segment)
         return segment;
       break;
     }
     first = (first + words.size()) % segment_count;
   }
-  for (; !candidates.empty(); candidates.pop_back()) {
+  while (!candidates.empty()) {
     std::swap(candidates.back(), candidates[runtime_.get_random() % candidates.size()]);
-    candidates.back()->permission = {port_.get_incarnation(), true, label};
-    if (auto segment = try_claim(candidates.back()->id, label, is_single_copy)) return segment;
+    SegmentState& candidate = *candidates.back();
+    candidates.pop_back();
+    const Claim claim = try_claim(candidate.id, label, is_single_copy);
+    if (!claim.lacks_memory) {
+      candidate.permission = {port_.get_incarnation(), true, label};
+      if (claim.segment) return claim.segment;
+      continue;
+    }
+    const std::shared_ptr<const ShardMap> map = port_.get_shard_map();
+    const auto get_shard = [&](const SegmentState* state) {
+      return find_shard(*map, layout_.get_segment_offset(state->id));
+    };
+    std::erase_if(candidates, [&, shard = get_shard(&candidate)](const SegmentState* state) {
+      return get_shard(state) == shard;
+    });
   }
   return std::nullopt;
 }
 
-std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label,
-                                               bool is_single_copy) {
+SegmentTable::Claim SegmentTable::try_claim(SegmentId id, std::uint8_t label, bool is_single_copy) {
   Segment segment{id, {}};
-  if (return_to_index(segment)) return std::nullopt;
-  if (!change_permission(segment, {port_.get_incarnation(), true, label})) return std::nullopt;
+  if (return_to_index(segment)) return {};
+  // The label of values makes a shard's head allocate the second copy, or refuse the claim.
+  const bool changes_label = label == kPageLabel && !is_single_copy && port_.has_shards();
+  const Permission claimed{port_.get_incarnation(), true, changes_label ? kValueLabel : label};
+  WordOperation change = make_change(segment, claimed);
+  port_.execute({&change, 1});
+  if (change.result != change.expected)
+    return {.lacks_memory = change.result == change.operand && port_.has_shards()};
+  segment.permission = claimed;
   std::array<std::uint64_t, kSegmentWordCount> previous{};
   port_.load_words(get_word_offset(id, 0), previous);
   if (std::bit_cast<SegmentWords>(previous).summary != 0) {
@@ -212,7 +231,7 @@ std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label,
     if (PinTable(port_, layout_).is_pinned(id))
       change_permission(segment, {port_.get_incarnation(), true, kPageLabel});
     request_audit({&segment, 1});
-    return std::nullopt;
+    return {};
   }
   std::uint64_t generation = runtime_.get_random();
   if (is_single_copy) {
@@ -223,17 +242,21 @@ std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label,
   const SegmentSummary summary{label, 0, to_integer(get_node_id(port_.get_incarnation())),
                                generation % (1 << 25)};
   // The zero in `cleaner` ends every claim on what the segment held before.
-  const auto desired = std::bit_cast<decltype(previous)>(SegmentWords{
-      .garbage = kNoGarbageWord,
-      .auxiliary = segment.get_kind() == ObjectKind::page ? generation ^ summary.generation : 0,
-      .summary = std::bit_cast<std::uint64_t>(summary)});
-  std::array<WordOperation, kSegmentWordCount> resets;
-  for (std::size_t index = 0; index < resets.size(); ++index) {
-    resets[index] = {Kind::fetch_add, get_word_offset(id, index * kWordBytes),
-                     desired[index] - previous[index]};
+  const auto desired = std::bit_cast<decltype(previous)>(
+      SegmentWords{.garbage = kNoGarbageWord,
+                   .auxiliary = (label & kPageLabel) != 0 ? generation ^ summary.generation : 0,
+                   .summary = std::bit_cast<std::uint64_t>(summary)});
+  std::array<WordOperation, kSegmentWordCount + 1> changes;
+  for (std::size_t index = 0; index < kSegmentWordCount; ++index) {
+    changes[index] = {Kind::fetch_add, get_word_offset(id, index * kWordBytes),
+                      desired[index] - previous[index]};
   }
-  port_.execute(resets);
-  return segment;
+  // After the resets, because the words may still have the mark of the previous use.
+  const Permission permission{port_.get_incarnation(), true, label};
+  changes.back() = make_change(segment, permission);
+  port_.execute(std::span(changes).first(kSegmentWordCount + (changes_label ? 1 : 0)));
+  if (changes_label && changes.back().result != changes.back().expected) port_.detach();
+  return {Segment{id, permission}};
 }
 
 std::optional<Segment> SegmentTable::reopen_any(std::span<SegmentState> sample, std::uint8_t label,

@@ -50,7 +50,8 @@ class SegmentTable {
 
   // Opens a segment that has room for `min_bytes`, with `label`: a closed one with a long tail,
   // else a free one if `may_claim_free`, else any closed one. Returns nullopt if `sample` has none.
-  // It marks the segments that it tries as open in `sample`, which can thus serve again.
+  // It marks the segments that it tries as open in `sample`, which can thus serve again. Those
+  // of a shard without memory stay free.
   [[nodiscard]] std::optional<Segment> open_segment(std::span<SegmentState> sample,
                                                     std::uint8_t label, std::uint64_t min_bytes,
                                                     bool may_claim_free,
@@ -115,6 +116,12 @@ class SegmentTable {
   }
 
  private:
+  struct Claim {
+    std::optional<Segment> segment;
+    // The segment is free, but the head of its shard has no memory for it.
+    bool lacks_memory = false;
+  };
+
   // Returns the segments of each of `groups`. A group is one line of permission words.
   SegmentSample load_groups(std::span<const std::uint64_t> groups,
                             std::pmr::memory_resource* memory);
@@ -130,7 +137,7 @@ class SegmentTable {
   [[nodiscard]] WordOperation make_summary_addition(SegmentId id, SegmentSummary addend) const;
   std::vector<WordOperation> load_fields(std::span<const Segment> segments,
                                          std::size_t field_position);
-  std::optional<Segment> try_claim(SegmentId id, std::uint8_t label, bool is_single_copy = false);
+  Claim try_claim(SegmentId id, std::uint8_t label, bool is_single_copy = false);
   // If a known level has `segment`, gives it the permission of the index and returns true.
   bool return_to_index(Segment segment);
 

@@ -150,9 +150,11 @@ Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
   const Shortage shortage = open_sampled_segment(request, *estimate_);
   if (shortage == Shortage::none) return shortage;
   is_fragmented_ = request.kind == ObjectKind::value && estimate_->is_fragmented(request.bytes);
+  lacks_memory_ = shortage == Shortage::no_free_memory || shortage == Shortage::memory_limit;
   estimate_.reset();
-  callbacks_.request_space(
-      {.is_for_values = request.kind == ObjectKind::value, .is_waiting = true});
+  callbacks_.request_space({.is_for_values = request.kind == ObjectKind::value,
+                            .is_waiting = true,
+                            .lacks_memory = lacks_memory_});
   return shortage;
 }
 
@@ -187,6 +189,10 @@ Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& req
         }));
   }
   if (!segment) segment = open_any(estimate.get_sample());
+  if (!segment && shortage == Shortage::none && port_.has_shards() &&
+      std::ranges::any_of(estimate.get_sample(), &SegmentState::is_free)) {
+    return estimate.can_release_memory() ? Shortage::no_free_memory : Shortage::memory_limit;
+  }
   const bool is_new = segment && segment->permission.sealed_bytes == 0;
   if (is_new && is_value && estimate.can_race_into_reserve()) {
     // Other nodes may have passed the first check at the same time.
@@ -238,6 +244,7 @@ tl::unexpected<Error> Allocator::refuse_over_quota(std::string_view tenant,
   // In a read section, malloc could wait for a lock that a starved thread holds.
   is_fragmented_ = SpaceEstimate(layout_, table_, runtime_.get_random(), get_thread_arena())
                        .is_fragmented(block_bytes);
+  lacks_memory_ = false;
   if (!port_.is_attached()) return make_fenced_error(port_);
   return refuse_allocation(
       block_bytes,
@@ -254,6 +261,11 @@ tl::unexpected<Error> Allocator::refuse_allocation(std::uint64_t block_bytes,
   const std::string detail =
       concatenate("no free space for a block of ", block_bytes, " bytes in a pool of ",
                   layout_.get_data_bytes(), " bytes");
+  if (lacks_memory_) {
+    return make_error(ErrorCode::full,
+                      concatenate(reason, ": its devices have too little free memory for the ",
+                                  "second copy of a block of ", block_bytes, " bytes"));
+  }
   if (is_fragmented_) {
     const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
     return make_error(

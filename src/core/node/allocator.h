@@ -85,9 +85,13 @@ class Allocator {
     none,
     // Values are within their limits, and the segments that they leave are not free yet.
     no_free_segment,
+    // Segments are free, but the devices lack their memory until a cleaner frees others.
+    no_free_memory,
     // Values are at their limit, but their segments have garbage.
     needs_compaction,
     value_limit,
+    // The devices lack memory, and values hold all of it.
+    memory_limit,
   };
 
   // What the rack looked like when a wait last ended in a refusal.
@@ -144,6 +148,8 @@ class Allocator {
   StallBudget stall_budget_{layout_.parameters.renew_deadline / 4};
   // SpaceEstimate::is_fragmented at the latest attempt that found no segment.
   std::atomic<bool> is_fragmented_{false};
+  // Whether that attempt has found free segments without memory.
+  std::atomic<bool> lacks_memory_{false};
 };
 
 }  // namespace rackpool

@@ -56,6 +56,7 @@ void CleaningJob::request_space(SpaceDemand demand) {
     const std::lock_guard lock(mutex_);
     demand_.is_for_values |= demand.is_for_values;
     demand_.is_waiting |= demand.is_waiting;
+    demand_.lacks_memory |= demand.lacks_memory;
     credit_bytes_ = std::min(credit_bytes_ + kCreditSegmentCount * segment_bytes,
                              kMaxCreditSegmentCount * segment_bytes);
   }
@@ -239,9 +240,14 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
     on_malformed_segment_();
   }
   const auto choose_victim = [&](std::optional<std::uint64_t> destination_bytes) {
-    return estimate.choose_victim(
-        port_.get_incarnation(), demand, page_usage_,
-        [&](const SegmentState& state) { return is_claimed(cleaner, state); }, destination_bytes);
+    const auto is_taken = [&](const SegmentState& state) { return is_claimed(cleaner, state); };
+    if (demand.lacks_memory) {
+      // Only a value's demand moves values, which needs a destination.
+      return estimate.choose_memory_victim(
+          {.is_for_values = demand.is_for_values && destination_bytes}, page_usage_, is_taken);
+    }
+    return estimate.choose_victim(port_.get_incarnation(), demand, page_usage_, is_taken,
+                                  destination_bytes);
   };
   SpaceEstimate::Victim victim = choose_victim(cleaner.segments.get_destination_bytes());
   SegmentCleaner::Outcome outcome;

@@ -11,9 +11,16 @@ namespace {
 constexpr double kCheapGarbageShare = 0.25;
 // Below this share, only an allocation that would otherwise be refused justifies the copying.
 constexpr double kMinGarbageShare = 1.0 / 64;
+// While devices lack memory, cleaners pause at this many retired segments.
+constexpr double kMaxReleasingCount = 2;
 
 bool holds_values(const SegmentState& state) {
   return !state.is_free() && !state.is_retired() && state.get_kind() == ObjectKind::value;
+}
+
+// The eviction of single-copy pages returns no memory, because a tail keeps its whole shard.
+bool has_two_copy_pages(const SegmentState& state) {
+  return state.get_kind() == ObjectKind::page && !state.is_pinned && !state.is_single_copy();
 }
 
 double get_garbage_share(const SegmentState& state) {
@@ -175,6 +182,36 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
   if (needs_headroom && share >= kMinGarbageShare) return {sparsest};
   if (demand.is_waiting && spare_count < reserved_count_ + 1) return {sparsest, true};
   return {};
+}
+
+bool SpaceEstimate::can_release_memory() const {
+  return std::ranges::any_of(sample_, [&](const SegmentState& state) {
+    return state.is_retired() || has_two_copy_pages(state) ||
+           has_label(state.permission, kCopyLabel) ||
+           (is_worth_cleaning(state) && get_garbage_share(state) >= kMinGarbageShare);
+  });
+}
+
+SpaceEstimate::Victim SpaceEstimate::choose_memory_victim(
+    SpaceDemand demand, const PageUsage& usage,
+    const std::function<bool(const SegmentState&)>& is_claimed) const {
+  const SegmentState* sparsest = nullptr;
+  std::vector<const SegmentState*> pages;
+  for (const SegmentState& state : sample_) {
+    if (!state.is_closed() || is_claimed(state)) continue;
+    if (has_two_copy_pages(state)) {
+      pages.push_back(&state);
+    } else if ((sparsest == nullptr || get_garbage_share(state) > get_garbage_share(*sparsest)) &&
+               is_worth_cleaning(state)) {
+      sparsest = &state;
+    }
+  }
+  // Their memory is about to return.
+  if (retired_count_ >= kMaxReleasingCount) return {};
+  const double share = sparsest != nullptr ? get_garbage_share(*sparsest) : 0;
+  if (demand.is_for_values && share >= (pages.empty() ? kMinGarbageShare : kCheapGarbageShare))
+    return {sparsest};
+  return {pages.empty() ? nullptr : usage.choose_coldest(pages)};
 }
 
 }  // namespace rackpool

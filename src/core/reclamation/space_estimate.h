@@ -18,6 +18,8 @@ struct SpaceDemand {
   bool is_for_values = false;
   // An allocation has found no segment.
   bool is_waiting = false;
+  // It has found free segments, but no device has memory for them.
+  bool lacks_memory = false;
 };
 
 class SpaceEstimate {
@@ -84,6 +86,12 @@ class SpaceEstimate {
                                      const PageUsage& usage,
                                      const std::function<bool(const SegmentState&)>& is_claimed,
                                      std::optional<std::uint64_t> destination_bytes) const;
+
+  // These two replace `can_compact` and `choose_victim` while the devices lack memory.
+  [[nodiscard]] bool can_release_memory() const;
+  [[nodiscard]] Victim choose_memory_victim(
+      SpaceDemand demand, const PageUsage& usage,
+      const std::function<bool(const SegmentState&)>& is_claimed) const;
 
  private:
   [[nodiscard]] double get_spare_count() const {

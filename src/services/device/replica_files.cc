@@ -6,13 +6,15 @@
 #include <algorithm>
 #include <set>
 
-#include "core/base/cgroup_limit.h"
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/base/memory_budget.h"
 #include "core/base/units.h"
 #include "core/fabric/pool_file/session_record.h"
+#include "core/fabric/shard/segment_memory.h"
 #include "core/fabric/transport/local/device_files.h"
 #include "core/layout/layout.h"
+#include "services/device/device_status.h"
 #include "services/device/replica_header.h"
 #include "services/device/saved_map.h"
 #include "services/support/file_replacement.h"
@@ -48,22 +50,58 @@ Status allocate_file_range(int descriptor, std::uint64_t begin, std::uint64_t en
   return make_system_error("cannot allocate a replica");
 }
 
-// A tmpfs may be as large as all memory, so the allocation itself would invoke the OOM killer.
-Status check_available_memory(std::uint64_t required_bytes) {
-  const std::uint64_t available_bytes = read_available_memory_bytes();
-  if (required_bytes <= available_bytes) return {};
-  return make_error(ErrorCode::full, concatenate("it needs ", format_size(required_bytes),
-                                                 ", but this machine has only ",
-                                                 format_size(available_bytes), " available"));
+// Allocates `ranges` of the pool's address space, and the header. Other processes may allocate
+// meanwhile, so it repeats the check for what is still missing.
+Status allocate_pool_ranges(const FileDescriptor& file, std::span<const PoolRange> ranges,
+                            const MemoryBudget& budget, MemoryHeadroom headroom) {
+  constexpr std::uint64_t kPartBytes = 8 << 20;
+  struct FileRange {
+    std::uint64_t begin;
+    std::uint64_t end;
+  };
+  // The ranges of the segment tables are smaller than a page.
+  std::vector<FileRange> file_ranges{{0, kPageBytes}};
+  for (const PoolRange& range : ranges) {
+    const std::uint64_t position = kPageBytes + to_integer(range.offset);
+    const std::uint64_t begin = position / kPageBytes * kPageBytes;
+    if (begin > file_ranges.back().end) file_ranges.push_back({begin, begin});
+    file_ranges.back().end = round_up(position + range.size, kPageBytes);
+  }
+  std::uint64_t total_bytes = 0;
+  for (const auto& [begin, end] : file_ranges) total_bytes += end - begin;
+
+  const auto check_memory = [&]() -> Status {
+    struct stat status = {};
+    if (::fstat(file.get(), &status) != 0) return make_system_error("cannot allocate a replica");
+    const std::uint64_t allocated_bytes = status.st_blocks * S_BLKSIZE;
+    const std::uint64_t available_bytes = allocated_bytes + budget.read_available_bytes(headroom);
+    if (total_bytes <= available_bytes) return {};
+    return make_error(ErrorCode::full, concatenate("it needs ", format_size(total_bytes),
+                                                   ", but the device has only ",
+                                                   format_size(available_bytes), " available"));
+  };
+  std::uint64_t unchecked_bytes = kPartBytes;
+  for (const auto& [begin, end] : file_ranges) {
+    for (std::uint64_t position = begin; position < end; position += kPartBytes) {
+      if (unchecked_bytes >= kPartBytes) {
+        RACKPOOL_TRY(check_memory());
+        unchecked_bytes = 0;
+      }
+      const std::uint64_t size = std::min(kPartBytes, end - position);
+      RACKPOOL_TRY(allocate_file_range(file.get(), position, position + size));
+      unchecked_bytes += size;
+    }
+  }
+  return {};
 }
 
 class MappedReplica final : public shard::ReplicaMemory {
  public:
   MappedReplica(void* address, std::size_t size, FileDescriptor file,
-                std::unique_ptr<SessionRecord> record, std::optional<PoolOffset> hole_begin)
+                std::unique_ptr<SessionRecord> record, std::shared_ptr<MemoryBudget> budget)
       : header_(*static_cast<ReplicaHeader*>(address)),
         size_(size),
-        hole_begin_(hole_begin),
+        budget_(std::move(budget)),
         file_(std::move(file)),
         record_(std::move(record)),
         change_count_(record_->get_state().round_count) {}
@@ -96,17 +134,69 @@ class MappedReplica final : public shard::ReplicaMemory {
     return std::atomic_ref(header_.change_count).load() >= expected_count;
   }
 
-  [[nodiscard]] bool lacks_segments() const override {
-    return hole_begin_ &&
-           ::lseek(file_.get(), static_cast<off_t>(kPageBytes + to_integer(*hole_begin_)),
-                   SEEK_DATA) < 0 &&
-           errno == ENXIO;
+  [[nodiscard]] std::vector<SegmentId> list_absent_segments() const override {
+    return absent_segments_;
   }
 
-  bool allocate_range(PoolRange range) override {
+  [[nodiscard]] std::uint64_t get_shortage_count() const override {
+    return budget_->get_shortage_count();
+  }
+
+  bool allocate_range(PoolRange range, std::uint64_t reserved_bytes) override {
     const std::uint64_t begin = kPageBytes + to_integer(range.offset);
-    return check_available_memory(range.size) &&
-           allocate_file_range(file_.get(), begin, begin + range.size);
+    const bool is_allocated =
+        budget_->try_charge(range.size, reserved_bytes) &&
+        (range.size == 0 || allocate_file_range(file_.get(), begin, begin + range.size));
+    if (!is_allocated) budget_->report_shortage();
+    return is_allocated;
+  }
+
+  // Allocates the ranges of `shard`, but releases the segments for which `is_needed` is false.
+  Status allocate_shard(const ShardMap& map, ShardId shard, MemoryHeadroom headroom,
+                        const std::function<bool(SegmentId)>& is_needed) {
+    const Geometry& geometry = map.geometry;
+    const PoolOffset segments_begin = geometry.get_segment_offset(SegmentId{0});
+    std::vector<PoolRange> ranges;
+    std::vector<SegmentId> segments;
+    for (const PoolRange& range : map.list_ranges(shard)) {
+      const PoolOffset end = range.offset + range.size;
+      PoolOffset offset = std::clamp(segments_begin, range.offset, end);
+      if (offset != range.offset) ranges.push_back({range.offset, offset - range.offset});
+      for (; offset < end; offset = offset + geometry.get_segment_bytes())
+        segments.push_back(SegmentId((offset - segments_begin) >> geometry.segment_shift));
+    }
+    // `is_needed` may load from these ranges.
+    RACKPOOL_TRY(allocate_ranges(ranges, headroom));
+    for (const SegmentId segment : segments) {
+      const PoolRange range{geometry.get_segment_offset(segment), geometry.get_segment_bytes()};
+      if (is_needed(segment)) {
+        ranges.push_back(range);
+      } else {
+        release_range(range);
+        absent_segments_.push_back(segment);
+      }
+    }
+    return allocate_ranges(ranges, headroom);
+  }
+
+  Status allocate_ranges(std::span<const PoolRange> ranges, MemoryHeadroom headroom) {
+    Status status = allocate_pool_ranges(file_, ranges, *budget_, headroom);
+    if (has_error(status, ErrorCode::full)) budget_->report_shortage();
+    return status;
+  }
+
+  // A head omits the lines of a page segment either completely or not at all. A snapshot also has a
+  // hole for any allocated memory that was never written.
+  [[nodiscard]] bool is_segment_in_use(const ShardMap& map, SegmentId segment) {
+    const Device device(get_address(), map.geometry);
+    if (shard::is_free_segment(map, device, segment)) return false;
+    const Permission permission =
+        Permission::decode(device.get_word(map.geometry.get_permission_offset(segment)).load());
+    if ((permission.label & map.marks.page_label) == 0) return true;
+    const std::uint64_t begin = kPageBytes + to_integer(map.geometry.get_segment_offset(segment));
+    const off_t data_position = ::lseek(file_.get(), static_cast<off_t>(begin), SEEK_DATA);
+    if (data_position < 0) return errno != ENXIO;
+    return std::cmp_less(data_position, begin + map.geometry.get_segment_bytes());
   }
 
   void release_range(PoolRange range) override {
@@ -120,38 +210,22 @@ class MappedReplica final : public shard::ReplicaMemory {
  private:
   ReplicaHeader& header_;
   const std::size_t size_;
-  // From where the file was created without memory.
-  const std::optional<PoolOffset> hole_begin_;
+  const std::shared_ptr<MemoryBudget> budget_;
+  std::vector<SegmentId> absent_segments_;
   const FileDescriptor file_;
   const std::unique_ptr<SessionRecord> record_;
   // The count in `record_`, which is never ahead of the header's.
   const std::atomic_ref<std::uint64_t> change_count_;
 };
 
-// The ranges of the segment tables are smaller than a page.
-Result<std::unique_ptr<shard::ReplicaMemory>> map_replica(FileDescriptor file, const ShardMap& map,
-                                                          ShardId shard,
-                                                          bool omits_segments = false) {
-  const PoolOffset segments_begin = map.geometry.get_segment_offset(SegmentId{0});
-  std::uint64_t begin = 0;
-  std::uint64_t end = kPageBytes;
-  for (const PoolRange& range : map.list_ranges(shard)) {
-    if (omits_segments && range.offset >= segments_begin) break;
-    const std::uint64_t position = kPageBytes + to_integer(range.offset);
-    if (position / kPageBytes * kPageBytes > end) {
-      RACKPOOL_TRY(allocate_file_range(file.get(), begin, end));
-      begin = position;
-    }
-    end = round_up(position + range.size, kPageBytes);
-  }
-  RACKPOOL_TRY(allocate_file_range(file.get(), begin, end));
+Result<std::unique_ptr<MappedReplica>> map_replica(FileDescriptor file, const ShardMap& map,
+                                                   std::shared_ptr<MemoryBudget> budget) {
   RACKPOOL_ASSIGN(record, open_session_record(file));
   const std::size_t size = get_file_bytes(map);
   void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) return make_system_error("cannot map a replica");
-  return std::make_unique<MappedReplica>(
-      address, size, std::move(file), std::move(record),
-      omits_segments ? std::optional(segments_begin) : std::nullopt);
+  return std::make_unique<MappedReplica>(address, size, std::move(file), std::move(record),
+                                         std::move(budget));
 }
 
 std::vector<fs::path> list_replica_paths(const fs::path& directory) {
@@ -167,6 +241,15 @@ std::vector<fs::path> list_replica_paths(const fs::path& directory) {
 
 fs::path ReplicaFiles::get_path(ShardId shard, ReplicaId replica) const {
   return directory_ / concatenate(kReplicaPrefix, to_integer(shard), "-", to_integer(replica));
+}
+
+std::shared_ptr<MemoryBudget> ReplicaFiles::provide_budget(const ShardMap& map) const {
+  // A claim needs its segment, and the reserve for cleaners.
+  if (!budget_) {
+    budget_ = std::make_shared<MemoryBudget>(directory_, map.device_count,
+                                             2 * map.geometry.get_segment_bytes());
+  }
+  return budget_;
 }
 
 std::optional<ShardMap> ReplicaFiles::load_map() const {
@@ -206,7 +289,6 @@ std::vector<fs::path> ReplicaFiles::list_stale_paths() const {
 
 Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
     const ShardMap& map, ShardId shard, ReplicaId replica, bool omits_segments) const {
-  if (!omits_segments) RACKPOOL_TRY(check_available_memory(map.get_replica_bytes(shard)));
   const fs::path path = get_path(shard, replica);
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   const ReplicaHeader header{.pool_id = map.geometry.pool_id,
@@ -216,7 +298,10 @@ Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
       ::ftruncate(file.get(), static_cast<off_t>(get_file_bytes(map))) != 0) {
     return make_system_error(concatenate("cannot create ", path));
   }
-  return map_replica(std::move(file), map, shard, omits_segments);
+  RACKPOOL_ASSIGN(memory, map_replica(std::move(file), map, provide_budget(map)));
+  RACKPOOL_TRY(memory->allocate_shard(map, shard, MemoryHeadroom::half,
+                                      [&](SegmentId) { return !omits_segments; }));
+  return std::move(memory);
 }
 
 Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::restore_replica(
@@ -226,7 +311,14 @@ Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::restore_replica(
     return make_system_error(concatenate("cannot create ", path));
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   if (!file) return make_system_error(concatenate("cannot open ", path));
-  return map_replica(std::move(file), map, shard);
+  RACKPOOL_ASSIGN(memory, map_replica(std::move(file), map, provide_budget(map)));
+  const bool keeps_all_segments =
+      map.device_count < kMinReplicatedDeviceCount || !map.marks.exist();
+  MappedReplica& mapped_replica = *memory;
+  RACKPOOL_TRY(memory->allocate_shard(map, shard, MemoryHeadroom::none, [&](SegmentId segment) {
+    return keeps_all_segments || mapped_replica.is_segment_in_use(map, segment);
+  }));
+  return std::move(memory);
 }
 
 void ReplicaFiles::remove_replicas_except(const std::vector<ReplicaReport>& kept_replicas) const {

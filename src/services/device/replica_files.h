@@ -7,6 +7,7 @@
 
 #include <filesystem>
 
+#include "core/base/memory_budget.h"
 #include "core/fabric/shard/shard_server.h"
 #include "rackpool/pool.h"
 #include "services/device/device_report.h"
@@ -29,7 +30,8 @@ class ReplicaFiles {
   // does not fit.
   [[nodiscard]] Result<std::unique_ptr<shard::ReplicaMemory>> create_replica(
       const ShardMap& map, ShardId shard, ReplicaId replica, bool omits_segments = false) const;
-  // Gives the memory of `previous` the further id `replica`.
+  // Gives the memory of `previous` the further id `replica`. If the pool has second copies, only
+  // the segments with contents keep their memory, so that the device has room for tails.
   [[nodiscard]] Result<std::unique_ptr<shard::ReplicaMemory>> restore_replica(
       const ShardMap& map, ShardId shard, ReplicaId previous, ReplicaId replica) const;
   // It also removes their SessionRecords.
@@ -37,8 +39,11 @@ class ReplicaFiles {
 
  private:
   [[nodiscard]] std::filesystem::path get_path(ShardId shard, ReplicaId replica) const;
+  [[nodiscard]] std::shared_ptr<MemoryBudget> provide_budget(const ShardMap& map) const;
 
   std::filesystem::path directory_;
+  // All replicas share it. The first one creates it.
+  mutable std::shared_ptr<MemoryBudget> budget_;
 };
 
 // Deletes a device's memory or snapshot, which then counts as missing even after a crash.

@@ -9,7 +9,6 @@
 #include <bit>
 
 #include "core/base/cgroup_limit.h"
-#include "core/base/host_memory.h"
 #include "core/base/page_population.h"
 #include "core/fabric/memory_model.h"
 
@@ -65,8 +64,8 @@ bool FileGrower::run_step(const PoolMapping& mapping) {
     }
   }
   if (allocated_bytes_ < layout.file_bytes) {
-    if (const int error_number = allocate_next_part(layout.file_bytes); error_number != 0) {
-      refuse_request(geometry, make_refusal(error_number));
+    if (const std::optional<GrowthRefusal> refusal = allocate_next_part(layout.file_bytes)) {
+      refuse_request(geometry, *refusal);
       return false;
     }
     const std::uint64_t missing_count =
@@ -108,12 +107,7 @@ std::optional<GrowthRefusal> FileGrower::begin_growth(std::uint64_t file_bytes) 
     return make_refusal(errno);
   }
   const std::uint64_t excess_bytes = std::max<std::uint64_t>(status.st_size, old_bytes) - old_bytes;
-  if (file_.is_in_memory()) {
-    const std::uint64_t memory_bytes =
-        std::min(read_memory_bytes("MemAvailable") + excess_bytes,
-                 std::max(read_cgroup_memory_limit(), old_bytes) - old_bytes);
-    if (file_bytes - old_bytes > memory_bytes) return make_refusal(ENOMEM, memory_bytes);
-  }
+  if (const std::optional<GrowthRefusal> refusal = check_memory(file_bytes)) return refusal;
   // A tmpfs without a limit reports no blocks.
   const std::uint64_t free_bytes = file_system.f_bavail * file_system.f_frsize + excess_bytes;
   if (file_system.f_blocks != 0 && file_bytes - old_bytes > free_bytes)
@@ -121,20 +115,35 @@ std::optional<GrowthRefusal> FileGrower::begin_growth(std::uint64_t file_bytes) 
   return std::nullopt;
 }
 
-int FileGrower::allocate_next_part(std::uint64_t file_bytes) {
+// A tmpfs may be as large as all memory, so its allocation would invoke the OOM killer.
+std::optional<GrowthRefusal> FileGrower::check_memory(std::uint64_t file_bytes) const {
+  if (!file_.is_in_memory()) return std::nullopt;
+  struct stat status = {};
+  if (fstat(file_.get_descriptor(), &status) != 0) return make_refusal(errno);
+  const std::uint64_t old_bytes = PoolFileLayout(mapping_->load_geometry()).file_bytes;
+  const std::uint64_t max_file_bytes = std::max<std::uint64_t>(status.st_size, old_bytes) +
+                                       read_available_memory_bytes(MemoryHeadroom::full);
+  if (file_bytes <= max_file_bytes) return std::nullopt;
+  return make_refusal(ENOMEM, max_file_bytes - old_bytes);
+}
+
+std::optional<GrowthRefusal> FileGrower::allocate_next_part(std::uint64_t file_bytes) {
+  // Other processes may have taken memory since the previous part.
+  if (const std::optional<GrowthRefusal> refusal = check_memory(file_bytes)) return refusal;
   const std::uint64_t size =
       std::min(round_up(allocated_bytes_ + 1, kPartBytes), file_bytes) - allocated_bytes_;
   const int error_number = posix_fallocate(
       file_.get_descriptor(), static_cast<off_t>(allocated_bytes_), static_cast<off_t>(size));
-  if (error_number != 0) return error_number == EINTR ? 0 : error_number;
+  if (error_number == EINTR) return std::nullopt;
+  if (error_number != 0) return make_refusal(error_number);
   // The first touch of a huge page takes milliseconds, which no request should wait for.
   if (file_.is_in_memory() &&
       !populate_pages({mapping_->get_file_memory() + allocated_bytes_, size},
                       MADV_POPULATE_WRITE)) {
-    return ENOMEM;
+    return make_refusal(ENOMEM);
   }
   allocated_bytes_ += size;
-  return 0;
+  return std::nullopt;
 }
 
 void FileGrower::refuse_request(const Geometry& geometry, GrowthRefusal refusal) {

@@ -24,10 +24,10 @@ class FileGrower {
  private:
   [[nodiscard]] std::uint64_t load_word(SizeWord kind) const;
   void store_word(SizeWord kind, std::uint64_t word) const;
-  // Returns nullopt if the storage has room for `file_bytes`.
+  // Each returns nullopt if the storage has room for `file_bytes`.
   [[nodiscard]] std::optional<GrowthRefusal> begin_growth(std::uint64_t file_bytes);
-  // Returns 0 or an errno.
-  [[nodiscard]] int allocate_next_part(std::uint64_t file_bytes);
+  [[nodiscard]] std::optional<GrowthRefusal> check_memory(std::uint64_t file_bytes) const;
+  [[nodiscard]] std::optional<GrowthRefusal> allocate_next_part(std::uint64_t file_bytes);
   void refuse_request(const Geometry& geometry, GrowthRefusal refusal);
 
   const PoolFile& file_;

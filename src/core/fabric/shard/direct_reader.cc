@@ -66,9 +66,22 @@ const DirectReader::ShardView* DirectReader::create_view(ShardId shard) {
       loaded && chain.tail.exists() ? confirm_member(shard, Role::head, chain.head, chain.term)
                                     : loaded;
   if (!loaded || !head) return nullptr;
-  const ShardView* const view = &all_views_.emplace_back(ShardView{*loaded, *head});
+  const ShardView* const view = &all_views_.emplace_back(
+      ShardView{*loaded, *head, chain.has_lost_pages && !chain.tail.exists()});
   views_[to_integer(shard)].store(view);
   return view;
+}
+
+bool DirectReader::may_be_released(const ShardView& view, PoolOffset offset) const {
+  const Geometry& geometry = map_.geometry;
+  const PoolOffset segments_begin = geometry.get_segment_offset(SegmentId{0});
+  if (offset < segments_begin) return false;
+  const SegmentId segment{
+      static_cast<std::uint32_t>((offset - segments_begin) >> geometry.segment_shift)};
+  const std::byte* const memory = view.loaded.mapping.memory;
+  return map_.marks.is_marked(
+      Permission::decode(load_word(memory + to_integer(geometry.get_permission_offset(segment)))),
+      load_word(memory + to_integer(map_.marks.get_word_offset(segment))));
 }
 
 inline bool DirectReader::validate_loads(Incarnation issuer, ShardId shard, const ShardView* view) {
@@ -123,7 +136,7 @@ std::size_t DirectReader::read_lines(Incarnation issuer, std::span<const LineRea
       }
       const ShardExtent extent = map_.find_extent(offset);
       const ShardView* const view = find_view(extent.shard);
-      if (view == nullptr) break;
+      if (view == nullptr || (view->has_lost_pages && may_be_released(*view, offset))) break;
       const std::byte* const source = view->loaded.mapping.memory + to_integer(offset);
       const std::size_t size = std::min(rest.size(), extent.end - offset);
       loads[load_count] = {view, extent.shard, source, rest.first(size), index};

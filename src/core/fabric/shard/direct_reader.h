@@ -60,6 +60,8 @@ class DirectReader {
   struct ShardView {
     MemberView loaded;
     MemberView head;
+    // Whether `loaded` is a head that has omitted lines.
+    bool has_lost_pages = false;
   };
   // A part of a read that lies in one shard.
   struct Load {
@@ -79,6 +81,8 @@ class DirectReader {
   [[nodiscard]] std::optional<MemberView> confirm_member(ShardId shard, MemberMapper::Role role,
                                                          const ChainMember& member,
                                                          std::uint64_t term);
+  // Whether `offset` may be in a segment without memory, which a load would allocate.
+  [[nodiscard, gnu::cold]] bool may_be_released(const ShardView& view, PoolOffset offset) const;
   // Returns whether the calling thread's earlier loads through `view` count.
   [[nodiscard]] bool validate_loads(Incarnation issuer, ShardId shard, const ShardView* view);
 

@@ -278,7 +278,7 @@ bool Replica::adopt_chain(const ReplicaChain& chain) noexcept {
   }
   if (has_ended_) return false;
   const bool is_head = chain.head.replica == id_;
-  state_.get_segments().set_omits_lines(is_head && chain.is_redundant());
+  state_.get_segments().set_role(is_head, chain.is_redundant());
   if (chain.term == term_) return true;
   const bool is_new = std::exchange(term_, chain.term) == 0 && !has_contents_;
   const bool was_complete_receiver = is_receiver_ && has_contents_;

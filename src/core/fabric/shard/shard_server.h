@@ -39,10 +39,15 @@ class ReplicaMemory {
                                              std::uint64_t /*record_number*/) {
     return true;
   }
-  // Whether no segment has memory yet.
-  [[nodiscard]] virtual bool lacks_segments() const { return false; }
-  // These two are called like `record_progress`. A released range reads as zeros.
-  [[nodiscard]] virtual bool allocate_range(PoolRange /*range*/) { return true; }
+  // Returns the segments that have no memory when the replica is added. They are zero.
+  [[nodiscard]] virtual std::vector<SegmentId> list_absent_segments() const { return {}; }
+  // It rises whenever the device lacks memory for any of its replicas.
+  [[nodiscard]] virtual std::uint64_t get_shortage_count() const { return 0; }
+  // These two are called like `record_progress`. An allocation, even of an empty range, fails
+  // unless the device has `reserved_bytes` more. A released range reads as zeros.
+  [[nodiscard]] virtual bool allocate_range(PoolRange /*range*/, std::uint64_t /*reserved_bytes*/) {
+    return true;
+  }
   virtual void release_range(PoolRange range) {
     std::fill_n(get_address() + to_integer(range.offset), range.size, std::byte{});
   }

@@ -161,10 +161,13 @@ std::size_t ShardState::serve_read(const Request& request, MutableBytes output) 
     rest = rest.subspan(range.size);
     const bool is_own = is_own_range(range.offset, range.size);
     if (is_own && device_.is_line_range(range.offset, range.size)) {
-      copy_lines(device_.get_address(range.offset), bytes.data(), bytes.size());
+      segments_.load_lines(range.offset, bytes);
     } else if (is_own && request.header.type == RequestType::load_words &&
                device_.is_word(range.offset)) {
-      std::ranges::copy(get_value_bytes(device_.get_word(range.offset).load()), bytes.begin());
+      const std::uint64_t word = segments_.count_released_bytes(range.offset) == 0
+                                     ? device_.get_word(range.offset).load()
+                                     : 0;
+      std::ranges::copy(get_value_bytes(word), bytes.begin());
     } else {
       std::ranges::fill(bytes, std::byte{0xff});
       is_denied = issuer != Incarnation::none;
@@ -251,7 +254,7 @@ void ShardState::execute_operations(const Request& request, std::vector<std::byt
       plain.result = kAllOnes;
       if (!is_own_range(plain.offset, kWordBytes)) return executor_.detach(issuer);
       if (segments_.prepare_operation(plain)) return executor_.execute(issuer, plain);
-      // As if another node had claimed the segment.
+      // The claim fails, and its own operand as the result tells the node why.
       plain.result = plain.operand;
     });
     append_value(response, operation.result);
