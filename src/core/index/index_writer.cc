@@ -166,7 +166,7 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
   }
 }
 
-bool IndexWriter::has_expired_occupant(const Attempt& attempt) {
+std::optional<bool> IndexWriter::has_expired_occupant(const Attempt& attempt) {
   if (attempt.expiry == ExpiryTime::never) return false;
   // The clock may take a round trip.
   budget_.start_timer();
@@ -200,7 +200,9 @@ bool IndexWriter::is_key_lost(const Attempt& attempt) const {
 
   const bool is_erase = commit.object.is_empty();
   if (is_erase || commit.expected) {
-    const bool has_expired = has_expired_occupant(attempt);
+    const std::optional<bool> expiry_state = has_expired_occupant(attempt);
+    if (!expiry_state) return Outcome::missing_clock;
+    const bool has_expired = *expiry_state;
     if (has_expired != commit.needs_expired_version)
       return has_expired ? Outcome::expired : Outcome::not_found;
     if (is_placeholder(attempt.expiry) && !has_expired && commit.expected != attempt.version) {
@@ -277,7 +279,8 @@ void IndexWriter::check_conditions(std::span<Commit* const> commits) {
     if (budget_.is_exhausted()) break;
     Commit& commit = *attempt.commit;
     find_occupant(attempt);
-    if (!attempt.version || attempt.version == commit.expected || has_expired_occupant(attempt))
+    if (!attempt.version || attempt.version == commit.expected ||
+        has_expired_occupant(attempt).value_or(true))
       continue;
     if (commit.expected == kAbsent && is_placeholder(attempt.expiry)) continue;
     // A key that seems absent may be behind a marker, or lost.

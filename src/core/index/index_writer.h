@@ -31,6 +31,8 @@ struct Commit {
     conflict,
     // The outcome depends on a version that has expired. The caller erases that and retries.
     expired,
+    // The outcome depends on an expiry time, but the executor has no clock.
+    missing_clock,
     // The condition cannot be evaluated, because the current version is damaged.
     corrupt,
     // The key is absent, but its buckets have a damaged slot, so it may have had a value.
@@ -193,7 +195,7 @@ class IndexWriter {
   // For a key that its buckets lack: whether it may have had a slot that is damaged.
   [[nodiscard]] bool is_key_lost(const Attempt& attempt) const;
   void find_occupant(Attempt& attempt);
-  [[nodiscard]] bool has_expired_occupant(const Attempt& attempt);
+  [[nodiscard]] std::optional<bool> has_expired_occupant(const Attempt& attempt);
   std::optional<Occupant> examine_slot(const Probe& probe, Slot slot);
   // Replaces the malformed tentative slots of the key's fingerprint with kLostSlot in the loaded
   // words, so that they are not cleared.

@@ -23,16 +23,18 @@ ExpiryTime round_time_down(Duration time) {
 
 }  // namespace
 
+tl::unexpected<Error> PoolClock::make_missing_clock_error() {
+  return make_error(ErrorCode::unavailable,
+                    "expiry needs the pool's time, but the serving pool process is of release "
+                    "0.3.0; upgrade and restart rackpool-pool on every machine");
+}
+
 Result<Duration> PoolClock::request_time() {
   const Duration start_time = runtime_.get_uptime();
   WordOperation operation = make_time_advance(layout_.pool_time);
   port_.execute({&operation, 1});
   if (operation.result == kAllOnes || !port_.confirm_round_trips()) return make_fenced_error(port_);
-  if (operation.result == 0) {
-    return make_error(ErrorCode::unavailable,
-                      "expiry needs the pool's time, but the serving pool process is of release "
-                      "0.3.0; upgrade and restart rackpool-pool on every machine");
-  }
+  if (operation.result == 0) return make_missing_clock_error();
   const Duration time(static_cast<std::int64_t>(operation.result));
   confirmed_time_.raise_to(to_integer(round_time_down(time)));
   lower_offset_.store(time - runtime_.get_uptime(), std::memory_order_relaxed);
@@ -94,9 +96,10 @@ Result<ExpiryTime> PoolClock::confirm_time(ExpiryTime time) {
   return ExpiryTime{confirmed_time_.get_value()};
 }
 
-bool PoolClock::has_expired(ExpiryTime expiry) {
+std::optional<bool> PoolClock::has_expired(ExpiryTime expiry) {
   if (expiry == ExpiryTime::never) return false;
   const Result<ExpiryTime> time = confirm_expiries(std::array{expiry}, std::identity{});
+  if (has_error(time, ErrorCode::unavailable)) return std::nullopt;
   if (!time) port_.detach();
   return time && expiry <= *time;
 }

@@ -30,6 +30,8 @@ class PoolClock {
   PoolClock(Port& port, const Layout& layout, Runtime& runtime, SignalBoard& signals)
       : port_(port), layout_(layout), runtime_(runtime), signals_(signals) {}
 
+  [[nodiscard]] static tl::unexpected<Error> make_missing_clock_error();
+
   // These two take one request.
   [[nodiscard]] Result<Duration> request_time();
   [[nodiscard]] Result<ExpiryTime> compute_expiry(Duration time_to_live);
@@ -52,8 +54,9 @@ class PoolClock {
     }
     return confirm_time(time);
   }
-  // Once it is true on this node, it stays true. A failed request detaches the port.
-  [[nodiscard]] bool has_expired(ExpiryTime expiry);
+  // Once it is true on this node, it stays true. It is nullopt if the executor has no clock. Any
+  // other failed request detaches the port.
+  [[nodiscard]] std::optional<bool> has_expired(ExpiryTime expiry);
 
  private:
   // A stop of this node's uptime makes values late for at most this long after it.

@@ -602,6 +602,8 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
     case Outcome::corrupt:
       return make_error(ErrorCode::corrupt,
                         "the key's current version is damaged; overwrite it without a condition");
+    case Outcome::missing_clock:
+      return PoolClock::make_missing_clock_error();
     case Outcome::lost:
       return make_loss_error(port_);
     case Outcome::not_found:

@@ -57,8 +57,20 @@ class NativeService {
   [[nodiscard]] ExecutorClock create_clock() const {
     return create_executor_clock(fabric_.get_runtime(), fabric_.get_geometry());
   }
-  [[nodiscard]] Result<std::unique_ptr<MailboxServer>> start_server(
-      const ExecutorClock& clock) const {
+  // Whether a port is attached, and none by an earlier boot of this machine. A silent host may only
+  // be paused.
+  [[nodiscard]] bool may_rack_be_running() const {
+    const HostId own_id = fabric_.get_host()->get_id();
+    bool has_attached_port = false;
+    for (const PortLine& line : fabric_.load_port_lines()) {
+      if (line.get_port().state != PortState::attached) continue;
+      if (line.host.machine == own_id.machine && line.host.boot != own_id.boot) return false;
+      has_attached_port = true;
+    }
+    return has_attached_port;
+  }
+  [[nodiscard]] Result<std::unique_ptr<MailboxServer>> start_server(ExecutorClock clock) const {
+    if (!clock.is_running() && may_rack_be_running()) clock.ignore_wall_offset();
     return MailboxServer::start_with_clock(fabric_.get_host(), clock);
   }
 

@@ -3,6 +3,7 @@
 // decode requests, call it, and deliver its results.
 #pragma once
 
+#include <atomic>
 #include <concepts>
 #include <cstring>
 #include <mutex>
@@ -134,6 +135,7 @@ class Executor {
     const PortWord port = load_port(node_id);
     RACKPOOL_ASSIGN(incarnation, compute_next_incarnation(node_id, port));
     if (!port.is_free()) return make_port_conflict_error(node_id);
+    has_attached_port_.store(true);
     RACKPOOL_TRY(load_faults(node_id).check_attachable(node_id));
     written_lines_.clear_port(node_id);
     // The host changes only while the port reads as free.
@@ -186,11 +188,23 @@ class Executor {
     return TimeLine::load_words(offset,
                                 [this](PoolOffset word) { return memory_.peek_word(word); });
   }
+  // Whether a node of an earlier executor has neither left nor been revoked. It is false after the
+  // first `attach`.
+  [[nodiscard]] bool has_inherited_nodes() {
+    if (has_attached_port_.load()) return false;
+    for (std::uint32_t id = 0; id < device_.get_geometry().port_count; ++id) {
+      const PortState state = load_port(NodeId{id}).state;
+      if (state == PortState::attached || state == PortState::detached) return true;
+    }
+    return false;
+  }
   // A line needs no redo log, and is visible before any result.
   std::uint64_t advance_time(PoolOffset offset) {
     const std::scoped_lock lock(clock_mutex_);
-    const TimeLine& line =
-        clock_.advance_time(clock_.is_running() ? TimeLine{} : load_time_line(offset));
+    const TimeLine stored = clock_.is_running() ? TimeLine{} : load_time_line(offset);
+    // In a rolling upgrade, the wall offset is that of a node's host.
+    if (stored.is_written_by_node() && has_inherited_nodes()) clock_.ignore_wall_offset();
+    const TimeLine& line = clock_.advance_time(stored);
     memory_.store_lines({offset, line.get_bytes()});
     return static_cast<std::uint64_t>(line.time.count());
   }
@@ -287,6 +301,7 @@ class Executor {
   const Device& device_;
   Memory memory_;
   WrittenLines written_lines_;
+  std::atomic<bool> has_attached_port_{false};
   std::mutex clock_mutex_;
   ExecutorClock clock_;
 };

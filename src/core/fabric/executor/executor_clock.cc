@@ -36,11 +36,14 @@ std::uint64_t compute_check(const TimeLine& line) {
 }
 
 bool has_host_boot_id(const TimeLine& line, std::uint64_t host_boot_id) {
-  return host_boot_id != 0 && line.host_boot_id == host_boot_id &&
-         line.check == compute_check(line);
+  return host_boot_id != 0 && line.host_boot_id == host_boot_id && line.has_offsets();
 }
 
 }  // namespace
+
+bool TimeLine::has_offsets() const { return check == compute_check(*this); }
+
+bool TimeLine::is_written_by_node() const { return decode_time(*this).value_or(time) != time; }
 
 ExecutorClock::ExecutorClock(Runtime& runtime, std::optional<PoolOffset> line_offset)
     : runtime_(&runtime),
@@ -51,7 +54,7 @@ ExecutorClock::ExecutorClock(Runtime& runtime, std::optional<PoolOffset> line_of
 // The containers of one machine share its uptime, but not its host name.
 Duration ExecutorClock::recover_uptime_offset(const TimeLine& stored) const {
   const std::optional<Duration> stored_time = decode_time(stored);
-  const bool has_offsets = stored.check == compute_check(stored);
+  const bool has_offsets = stored.has_offsets();
   const bool is_same_boot =
       has_host_boot_id(stored, host_boot_id_) ||
       (has_offsets && boot_id_ != 0 && stored.checked_boot_id == (boot_id_ ^ stored.check));
@@ -61,7 +64,7 @@ Duration ExecutorClock::recover_uptime_offset(const TimeLine& stored) const {
   Duration time = stored_time.value_or(std::min(wall_time, kMaxInitialTime));
   if (is_same_boot && !RACKPOOL_MUTANT(ignore_recorded_uptime)) {
     time = uptime + stored.uptime_offset;
-  } else if (has_offsets) {
+  } else if (has_offsets && !(ignores_wall_offset_ && stored_time)) {
     time = std::min(wall_time, kMaxTime) + stored.wall_offset;
   }
   return std::clamp(time, stored_time.value_or(kMinTime), kMaxTime + 1ms) - uptime;

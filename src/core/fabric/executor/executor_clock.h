@@ -6,7 +6,8 @@
 //    executors return them and whichever uptime stops. Only a wall clock can break this.
 // 2. Every result is stored in the time line before it is returned, and changes that line. A
 //    successor continues from the latest line, at an uptime that it has read after its arrival.
-// 3. The wall clock is used only if no offset is known for this boot of this host.
+// 3. The wall clock is used only if no offset is known for this boot of this host, and the owner
+//    has not called `ignore_wall_offset`.
 #pragma once
 
 #include <array>
@@ -29,6 +30,9 @@ struct TimeLine {
     return std::bit_cast<TimeLine>(words);
   }
   [[nodiscard]] Bytes get_bytes() const { return std::as_bytes(std::span(this, 1)); }
+  [[nodiscard]] bool has_offsets() const;
+  // Whether the latest writer was a node of release 0.3.0, which stores only the first five words.
+  [[nodiscard]] bool is_written_by_node() const;
   friend bool operator==(const TimeLine&, const TimeLine&) = default;
 
   // 42 bits of milliseconds, 4 ignored bits, and a check of both.
@@ -56,6 +60,9 @@ class ExecutorClock {
   [[nodiscard]] const std::optional<PoolOffset>& get_line_offset() const { return line_offset_; }
   // Whether it has a time, so that `advance_time` needs no `stored` line.
   [[nodiscard]] bool is_running() const { return line_.check != 0; }
+  // For an executor that starts in a running rack. If `stored` is another host's, `advance_time`
+  // then continues from its time, which is late by the interval since it was stored.
+  void ignore_wall_offset() { ignores_wall_offset_ = true; }
   // Returns the line with the current time. The first call continues from `stored`.
   [[nodiscard]] const TimeLine& advance_time(const TimeLine& stored);
   // Continues from a line that another executor has just written. Returns it with this host's
@@ -77,6 +84,7 @@ class ExecutorClock {
   std::optional<PoolOffset> line_offset_;
   std::uint64_t boot_id_;
   std::uint64_t host_boot_id_;
+  bool ignores_wall_offset_ = false;
   TimeLine line_;
   std::optional<TimeLine> observed_line_;
 };

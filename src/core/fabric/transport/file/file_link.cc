@@ -2,8 +2,8 @@
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
-#include "core/fabric/executor/executor_clock.h"
 #include "core/fabric/mapping_access.h"
+#include "core/fabric/transport/file/local_time.h"
 #include "core/fabric/transport/ring/mailbox.h"
 
 namespace rackpool {
@@ -50,8 +50,7 @@ class FileLink final : public Link {
     if (operations.empty()) return;
     if (!mailbox_.execute_request({.operations = operations})) return detach();
     if (WordOperation& first = operations.front(); first.is_time_advance() && first.result == 0)
-      first.result =
-          compute_time_locally(PoolOffset{to_integer(first.offset) / kLineBytes * kLineBytes});
+      first.result = compute_time_locally(get_system_runtime(), first.offset, *this);
   }
 
   void read_lines(std::span<const LineRead> reads) override {
@@ -133,15 +132,6 @@ class FileLink final : public Link {
   [[nodiscard]] bool is_attached() const { return device_.is_attached(incarnation_); }
   [[nodiscard]] bool has_latency_profile() const {
     return device_.get_geometry().round_trip_latency_ns != 0;
-  }
-
-  // An executor of 0.3.0 outlasts a rolling upgrade of its nodes, but has the same clocks.
-  [[nodiscard]] std::uint64_t compute_time_locally(PoolOffset line_offset) const {
-    const TimeLine line = TimeLine::load_words(
-        line_offset, [this](PoolOffset offset) { return device_.load_word(incarnation_, offset); });
-    if (!is_attached()) return kAllOnes;
-    return static_cast<std::uint64_t>(
-        ExecutorClock(get_system_runtime()).advance_time(line).time.count());
   }
 
   // Waits out injected faults and the latency profile. Returns whether the link is still attached.
