@@ -50,11 +50,12 @@ are then late by the stop. A reader whose own uptime stops asks again within 500
 | | **Renewed by the first read after 500 ms** | Chosen. A join no longer waits for the time |
 
 A `file` pool's executor outlasts a rolling upgrade of its nodes. Those nodes compute the time from the line and their own clocks, which are the
-executor's. Behind any other executor of 0.3.0, calls that need the time fail with `unavailable`. A node of 0.3.0 keeps its own bugs until it is upgraded.
+executor's, and [store the first line](../bugs/upgrade-used-wall-clocks.md). Behind any other executor of 0.3.0, calls that need the time fail with `unavailable`. A node of 0.3.0 keeps its own bugs until it is upgraded.
 
 ## Remains
 
-A native pool that moves to a host which was no standby has only the two wall clocks, as after a reboot.
+A host that has not seen the server of a running native pool [continues from the stored time](../bugs/takeover-used-the-wall-clock.md), so the outage does not
+count. A pool that all nodes have left has only the two wall clocks on another host, as after a reboot.
 
 ## Cost
 

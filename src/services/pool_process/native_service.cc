@@ -26,9 +26,21 @@ bool is_process_stopped(pid_t process_id) {
   return name_end != std::string::npos && std::toupper(fields[name_end + 2]) == 'T';
 }
 
+bool is_earlier_boot(const HostId& id, const HostId& own_id) {
+  return id.machine == own_id.machine && id.boot != own_id.boot;
+}
+
+// Whether an earlier boot of this machine holds the claim. `register_host` overwrites that record.
+bool has_claim_of_earlier_boot(NativeFabric& fabric) {
+  return std::ranges::any_of(fabric.get_host_table().load_hosts(), [&](const HostEntry& host) {
+    return host.has_claim() && is_earlier_boot(host.id, fabric.get_host()->get_id());
+  });
+}
+
 class NativeService {
  public:
-  explicit NativeService(hosts::HostPins pins) : pins_(std::move(pins)) {
+  NativeService(hosts::HostPins pins, bool has_server_rebooted)
+      : pins_(std::move(pins)), has_server_rebooted_(has_server_rebooted) {
     sigemptyset(&signals_);
     sigaddset(&signals_, kStopSignal);
     sigaddset(&signals_, kOrphanSignal);
@@ -57,14 +69,15 @@ class NativeService {
   [[nodiscard]] ExecutorClock create_clock() const {
     return create_executor_clock(fabric_.get_runtime(), fabric_.get_geometry());
   }
-  // Whether a port is attached, and none by an earlier boot of this machine. A silent host may only
-  // be paused.
+  // Whether a port is attached, and no earlier boot of this machine has one or the claim. A silent
+  // host may only be paused.
   [[nodiscard]] bool may_rack_be_running() const {
+    if (has_server_rebooted_) return false;
     const HostId own_id = fabric_.get_host()->get_id();
     bool has_attached_port = false;
     for (const PortLine& line : fabric_.load_port_lines()) {
       if (line.get_port().state != PortState::attached) continue;
-      if (line.host.machine == own_id.machine && line.host.boot != own_id.boot) return false;
+      if (is_earlier_boot(line.host, own_id)) return false;
       has_attached_port = true;
     }
     return has_attached_port;
@@ -162,6 +175,7 @@ class NativeService {
   }
 
   hosts::HostPins pins_;
+  const bool has_server_rebooted_;
   NativeFabric& fabric_ = *pins_.get_fabric();
   const Duration poll_interval_ =
       std::min<Duration>(pins_.get_lease_duration() / 32, std::chrono::milliseconds(25));
@@ -179,11 +193,12 @@ Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
   // A rack with a long lease expects long pauses of its hosts.
   const auto kill_timer = KillTimer::start(pins.get_lease_duration() / 8);
   if (!kill_timer) return tl::unexpected(kill_timer.error());
+  const bool has_server_rebooted = has_claim_of_earlier_boot(*pins.get_fabric());
   RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*is_service=*/true));
   hosts::HostSupervisor supervisor(pool_file, agent, log_message);
   std::error_code error;
   const bool is_file = is_regular_file(pool_file, error);
-  Status status = NativeService(pins).run_service(is_standby, is_file);
+  Status status = NativeService(pins, has_server_rebooted).run_service(is_standby, is_file);
   // After kServerLock is free, because a node that stops before then leaves this to this process.
   supervisor.record_departure(std::nullopt);
   return status;
