@@ -7,7 +7,7 @@
 **Cause.** Each pass erased the values that had expired since the previous one, so no two passes were equal. Those erases then waited for
 the snapshot's own reservation, which lengthened the passes and thereby the next reservation. The loop had no timeout.
 
-**Fix.** A value that had not expired at the first pass is returned, since it existed during the call. The snapshot shares its
+**Fix.** Values that expire after the first pass are erased [only after the valid one](slow-snapshot-returned-an-expired-value.md). The snapshot shares its
 `KeyReservation` with its session's erases, and loads the stripes after those. If other erases keep failing it, it reserves all erases of
 its tenant. In the gateway it ends with `TRYAGAIN` after 5 s.
 

@@ -262,18 +262,52 @@ Status SessionState::get_snapshot(std::span<Lookup> lookups) {
   return status;
 }
 
+// The instant of a snapshot is the start of its last pass. A value that expired after that instant
+// must stay in the results.
+Result<bool> SessionState::hide_overdue_values(std::span<Lookup> lookups) {
+  // Saves a short snapshot the erases. With the clock's error, it is within the promised 1 s.
+  constexpr Duration kMaxExpiryDelay = std::chrono::milliseconds(250);
+  RACKPOOL_ASSIGN(bounds, member_->clock.estimate_time());
+  const Duration pass_time = bounds.lower - (member_->runtime.get_uptime() - pass_start_uptime_);
+  const ExpiryTime max_expiry{static_cast<std::uint64_t>(
+      std::max(pass_time - kMaxExpiryDelay, Duration::zero()) / std::chrono::milliseconds(1))};
+  const auto is_overdue = [&](const Lookup& lookup) {
+    return find_earliest_expiry({&lookup, 1}) <= max_expiry;
+  };
+  std::vector<Lookup> overdue_lookups;
+  for (const Lookup& lookup : lookups) {
+    if (is_overdue(lookup)) overdue_lookups.push_back({lookup.key});
+  }
+  if (overdue_lookups.empty()) return true;
+  // This erases them, unless a write that had checked the expiry in time has replaced one.
+  RACKPOOL_TRY(look_up_with_placeholders(overdue_lookups));
+  for (const Lookup& lookup : overdue_lookups) {
+    if (lookup.result) return false;
+    if (!has_error(lookup.result, ErrorCode::not_found))
+      return tl::unexpected(lookup.result.error());
+  }
+  for (Lookup& lookup : lookups) {
+    if (is_overdue(lookup)) hide_value(lookup);
+  }
+  return true;
+}
+
 // A valid pass has found the atomic versions that its keys had when it began. So have the other
 // versions that the previous pass has found too. AbsenceValidator covers the absent keys.
 //
-// A value that had not expired at the first pass may be returned however long the call takes. If
-// later passes erased it, they would differ for as long as the keys keep expiring.
+// Values that expire after the first pass are erased only after the valid one. If each pass erased
+// them, the passes would differ for as long as the keys keep expiring.
 Status SessionState::get_snapshot_with_placeholders(std::span<Lookup> lookups, TimePoint deadline) {
   // A reservation needs about this many to take effect.
   constexpr int kMinFailureCount = 8;
   if (lookups.size() <= 1) return look_up_with_placeholders(lookups);
   ExpiryTime unexpired_time{UINT64_MAX};
+  const auto repeat_pass = [&] {
+    pass_start_uptime_ = member_->runtime.get_uptime();
+    return read_batch(lookups);
+  };
   const auto read_keys = [&](const std::function<Status()>& repeat) -> Status {
-    RACKPOOL_TRY(read_batch(lookups));
+    RACKPOOL_TRY(repeat_pass());
     if (!reader_.take_found_expiry() || is_read_only() ||
         find_earliest_expiry(lookups) >= unexpired_time)
       return {};
@@ -281,7 +315,6 @@ Status SessionState::get_snapshot_with_placeholders(std::span<Lookup> lookups, T
     unexpired_time = find_earliest_expiry(lookups);
     return {};
   };
-  const auto repeat_pass = [&] { return read_batch(lookups); };
   // The call's own erases thus precede the stripes that validate it.
   RACKPOOL_TRY(read_keys([&] {
     known_stripes_ = load_erase_stripes(member_->port, member_->layout, member_->runtime);
@@ -299,8 +332,13 @@ Status SessionState::get_snapshot_with_placeholders(std::span<Lookup> lookups, T
     if (!member_->port.confirm_round_trips()) return end_lookups(lookups, /*is_complete=*/false);
     const bool is_unchanged = reader_.get_trace().get_plain_digest() == previous_digest &&
                               outcome != AbsenceValidator::Outcome::changed;
-    if (is_unchanged && outcome == AbsenceValidator::Outcome::valid)
-      return is_read_only() ? erase_expired_values(lookups, repeat_pass) : Status();
+    if (is_unchanged && outcome == AbsenceValidator::Outcome::valid) {
+      if (is_read_only()) return erase_expired_values(lookups, repeat_pass);
+      if (unexpired_time == ExpiryTime{UINT64_MAX}) return {};
+      const Result<bool> is_hidden = hide_overdue_values(lookups);
+      if (!is_hidden) return end_lookups(lookups, /*is_complete=*/false);
+      if (*is_hidden) return {};
+    }
     if (!limit.allows_retry() ||
         (failure_count >= kMinFailureCount && member_->runtime.get_time() >= deadline))
       return end_lookups(lookups, /*is_complete=*/false);
@@ -339,6 +377,7 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
     pass_epoch = section_table.get_node_epoch();
     // Commits between the previous pass and the pause must not cost another paused pass.
     if (is_paused) validator.reload_commit_stripes();
+    pass_start_uptime_ = member_->runtime.get_uptime();
     const bool is_complete =
         (!is_paused || limit.allows_retry()) && read_pass(lookups, is_paused ? &pause : nullptr);
     // A pause does not end the transaction of a dead writer.

@@ -46,6 +46,9 @@ class SessionState : public ProcessLocalState<SessionState> {
   // Erases each key whose value has expired, for a read. It does not finish the asynchronous puts,
   // which may wait for space. In a read-only pool it succeeds without effect.
   [[nodiscard]] Status erase_expired_keys(std::span<const Key> keys);
+  // Erases and hides the values that had expired well before the latest pass over `lookups`.
+  // Returns false, with `lookups` unchanged, if one of those keys has a value again.
+  [[nodiscard]] Result<bool> hide_overdue_values(std::span<Lookup> lookups);
   // Opens a section for the application, in which no lookup will allocate.
   void begin_read();
   // Reads a range of an object that the open section has found.
@@ -85,6 +88,8 @@ class SessionState : public ProcessLocalState<SessionState> {
   bool are_counts_changing_ = true;
   // As last loaded by a snapshot.
   OverwriteStripes known_stripes_{};
+  // Of the latest pass of a snapshot, or repetition of a batch.
+  Duration pass_start_uptime_{};
   // A call is timed whenever this count wraps.
   std::uint8_t call_count_ = UINT8_MAX;
   TimePoint call_start_time_;

@@ -249,6 +249,7 @@ Status Transaction::run_commands(const std::function<void()>& run) {
   Backoff backoff(runtime, 4us, 1ms);
   TimePoint deadline = TimePoint::max();
   Duration min_commit_timeout{};
+  bool is_last_attempt = false;
   for (int failure_count = 0;;) {
     begin_run();
     run();
@@ -264,9 +265,19 @@ Status Transaction::run_commands(const std::function<void()>& run) {
       Status status = commit_writes();
       const bool is_late = has_error(status, ErrorCode::timeout);
       if (!is_late && !has_error(status, ErrorCode::conflict)) return status;
-      if (is_late) min_commit_timeout = kCommitTimeoutFactor * commit_timeout;
-      if (runtime.get_time() >= deadline && (failure_count != 0 || commit_timeout >= kRetryTimeout))
-        return is_late ? status : make_conflict_error();
+      const Duration duration = runtime.get_time() - now;
+      // The next attempt stores all values again, which may take as long.
+      if (is_late) {
+        min_commit_timeout = std::max(kCommitTimeoutFactor * commit_timeout,
+                                      std::min(2 * duration, time_to_live / 2));
+      }
+      if (now + duration >= deadline) {
+        // An attempt that only lacked time is followed by one with the longer timeout.
+        const bool may_retry = is_late && duration >= commit_timeout
+                                   ? !std::exchange(is_last_attempt, true)
+                                   : failure_count == 0 && commit_timeout < kRetryTimeout;
+        if (!may_retry) return is_late ? status : make_conflict_error();
+      }
       if (++failure_count > kImmediateRetryCount) backoff.sleep();
     }
     RACKPOOL_TRY(load_entries(deadline));
