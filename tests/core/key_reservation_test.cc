@@ -50,5 +50,37 @@ TEST_F(KeyReservationTest, ReservationOfManyKeysDelaysNoUnrelatedKey) {
   EXPECT_TRUE(reservation.has_active_filter(summary));
 }
 
+// Release 0.3.0 stores only the summary, which may equal that of an earlier reservation.
+TEST_F(KeyReservationTest, SummaryWithoutWordsDelaysErasesOfAllTenants) {
+  create_rack({.renew_deadline = 30s, .lease_duration = 60s});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  Member& member = detail::Access::get_state(session).get_member();
+  member.port.register_thread();
+  const Layout& layout = member.layout;
+  const auto make_reservation = [&] {
+    return KeyReservation(member.port, layout, member.membership.get_sections(), member.signals);
+  };
+  KeyFilter filter;
+  filter.add_erases({layout, "tenant"});
+  const std::uint64_t summary = filter.get_summary();
+  std::string other_tenant = "other";
+  while (TenantSignature(layout, other_tenant).is_in_filter(KeyFilter::get_tenants(summary)))
+    other_tenant += "x";
+  const Commit erase{{layout, ObjectKind::value, {other_tenant, "key"}}};
+  ASSERT_TRUE(erase.is_value_erase());
+
+  KeyReservation reservation = make_reservation();
+  ASSERT_TRUE(reservation.try_reserve(filter, kAllOnes));
+  ASSERT_TRUE(wait_until([&] { return reservation.has_active_filter(summary); }));
+  EXPECT_FALSE(make_reservation().contains_commit(summary, erase));
+  reservation.release_keys();
+  ASSERT_TRUE(wait_until([&] { return !reservation.has_active_filter(summary); }));
+
+  ASSERT_TRUE(reservation.try_reserve(summary, kAllOnes));
+  ASSERT_TRUE(wait_until([&] { return reservation.has_active_filter(summary); }));
+  EXPECT_TRUE(make_reservation().contains_commit(summary, erase));
+}
+
 }  // namespace
 }  // namespace rackpool::test

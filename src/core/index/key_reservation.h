@@ -31,18 +31,14 @@ class KeyReservation {
 
   // `filter` is a summary, or zero. It may take a round trip.
   [[nodiscard]] bool contains_commit(std::uint64_t filter, const Commit& commit) {
-    if (filter == 0 || !TenantSignature(layout_, commit.probe.key.tenant)
-                            .is_in_filter(KeyFilter::get_tenants(filter)))
-      return false;
-    if ((filter & KeyFilter::kAllErasesBit) != 0 && commit.is_value_erase()) return true;
-    if (!KeyFilter::contains_key(filter, commit.probe)) return false;
-    if (const std::uint64_t word = signals_.get_value(Signal::key_reservation);
-        std::exchange(loaded_word_, word) != word) {
-      port_.load_words(get_key_filter_offset(layout_), words_);
-      // A writer that has lost the race for the reservation word may have changed them.
-      if (!KeyFilter::matches_summary(words_, filter)) words_.fill(kAllOnes);
-    }
-    return KeyFilter::contains_key(words_, commit.probe);
+    if (filter == 0) return false;
+    const bool has_tenant = TenantSignature(layout_, commit.probe.key.tenant)
+                                .is_in_filter(KeyFilter::get_tenants(filter));
+    // A reader of release 0.3.0 stores no words, and needs the erases of all tenants to wait.
+    if ((filter & KeyFilter::kAllErasesBit) != 0 && commit.is_value_erase())
+      return has_tenant || !load_filter_words(filter);
+    return has_tenant && KeyFilter::contains_key(filter, commit.probe) &&
+           (!load_filter_words(filter) || KeyFilter::contains_key(words_, commit.probe));
   }
 
   // Returns the summary of the filter that another writer has reserved, or zero.
@@ -74,7 +70,9 @@ class KeyReservation {
                           words[index] - previous_words[index]};
     }
     port_.execute(additions);
-    return try_reserve(filter.get_summary(), tick_count);
+    if (!try_reserve(filter.get_summary(), tick_count)) return false;
+    if ((filter.get_summary() & KeyFilter::kAllErasesBit) != 0) own_check_ = words.back();
+    return true;
   }
   // The same for a summary alone. Without its words, it reserves each key that the summary
   // contains.
@@ -92,6 +90,11 @@ class KeyReservation {
   void release_keys() {
     if (is_released_) return;
     is_released_ = true;
+    // The words must not match a later reservation of release 0.3.0 that has the same summary.
+    if (const std::uint64_t check = std::exchange(own_check_, 0); check != 0) {
+      std::ignore = port_.compare_exchange(
+          get_key_filter_offset(layout_) + (words_.size() - 1) * kWordBytes, check, 0);
+    }
     std::ignore = port_.compare_exchange(offset_, own_word_, 0);
   }
 
@@ -105,6 +108,16 @@ class KeyReservation {
     std::uint64_t last_epoch : kEpochBits;
   };
 
+  // Loads `words_` once for each reservation, and returns whether they belong to `filter`. A writer
+  // that has lost the race for the reservation word may have changed them.
+  [[nodiscard]] bool load_filter_words(std::uint64_t filter) {
+    if (const std::uint64_t word = signals_.get_value(Signal::key_reservation);
+        std::exchange(loaded_word_, word) != word) {
+      port_.load_words(get_key_filter_offset(layout_), words_);
+      has_matching_words_ = KeyFilter::matches_summary(words_, filter);
+    }
+    return has_matching_words_;
+  }
   [[nodiscard]] static Fields decode_word(std::uint64_t word) {
     return std::bit_cast<Fields>(word);
   }
@@ -131,12 +144,15 @@ class KeyReservation {
   const std::uint64_t max_tick_count_;
   // The last word that this thread has stored.
   std::uint64_t own_word_ = 0;
+  // The last of its filter's words, if that contains all erases, or zero.
+  std::uint64_t own_check_ = 0;
   // The last word that this thread has tried to clear.
   std::uint64_t cleared_word_ = 0;
   bool is_released_ = true;
   // A reservation word, and the words of its filter.
   std::uint64_t loaded_word_ = 0;
   KeyFilter::Words words_{};
+  bool has_matching_words_ = false;
 };
 
 }  // namespace rackpool
