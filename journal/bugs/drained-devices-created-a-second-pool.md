@@ -8,8 +8,8 @@ node joined, and the real pool adopted their etcd generation.
 **Cause.** An empty device learned only from the responses to its own heartbeats.
 
 **Fix.** A heartbeat request names its sender, and empty devices wait 1.5 s for one before they create a store. The generation of
-a drained device is ignored. If no other device can reach them meanwhile, nothing distinguishes them from a new rack, and both
-pools then keep their values apart. See [the design](../decisions/map-lineage.md).
+a drained device is ignored. If no other device can reach them meanwhile, only
+[a kept map](retired-devices-started-first.md) distinguishes them from a new rack. See [the design](../decisions/map-lineage.md).
 
 **Cost.** The first start on several machines takes 1.5 s longer.
 

@@ -41,7 +41,8 @@ process that claimed an id could write one. Six ordinary mistakes thus destroyed
 ## Upgrade
 
 Reports have new optional fields. A report of 0.3.0 confirms any process, no branch is begun while one takes part in a seeding, and running
-devices keep the earlier key until all have stopped. `devices-0.3.0.tar.xz` has two kept pools of that release.
+devices keep the earlier key until all have stopped. If the pool has no replica left beside such a device, the upgraded ones
+forget their maps, and the new pool has no lineage. `devices-0.3.0.tar.xz` has two kept pools of that release.
 
 ## Limits
 

@@ -185,6 +185,78 @@ TEST_F(LineageTest, SeedingBesideThePreviousReleaseBeginsNoBranch) {
   EXPECT_EQ(rack.get_stored_map().encode_with_lineage(), rack.memories[1].map->encode());
 }
 
+TEST_F(LineageTest, PowerFailureBesideThePreviousReleaseCreatesAPoolWithoutALineage) {
+  rack.run_for(1s);
+  for (std::uint32_t id = 0; id < 3; ++id) restart_with_memory(rack, id, {rack.memories[id].map});
+  rack.store.replace_with_empty_store();
+  rack.store.is_up = false;
+  rack.run_for(1s);
+  RackView view = get_view(*rack.processes[0]);
+  EXPECT_FALSE(should_forget_map(view));
+  get_checked(view.reports[1]).peer_process_ids.clear();
+  EXPECT_TRUE(should_forget_map(view));
+  get_checked(view.reports[2]).saved_replicas.emplace_back();
+  EXPECT_FALSE(should_forget_map(view));
+  view.reports[2].reset();
+  EXPECT_FALSE(should_forget_map(view));
+
+  rack.store.is_up = true;
+  for (int step = 0; step < 4; ++step) {
+    view = get_view(*rack.processes[0]);
+    get_checked(view.reports[1]).peer_process_ids.clear();
+    for (std::optional<DeviceReport>& report : view.reports)
+      get_checked(report).store_digest = view.get_own_report().store_digest;
+    rack.processes[0]->controller.run_step(view);
+  }
+  const ShardMap map = rack.get_stored_map();
+  ASSERT_NE(map.version, 0);
+  EXPECT_NE(map.geometry.pool_id, rack.memories[1].map->geometry.pool_id);
+  EXPECT_THAT(map.lineage.branches, IsEmpty());
+}
+
+TEST_F(LineageTest, LossOfAllShardsBesideThePreviousReleaseBeginsNoBranch) {
+  ShardMap map = rack.get_stored_map();
+  for (ReplicaChain& chain : map.chains) chain.is_lost = true;
+  rack.store.is_up = false;
+  for (std::uint32_t id = 0; id < 3; ++id)
+    restart_with_memory(rack, id, {std::make_shared<const ShardMap>(map)});
+  rack.run_for(1s);
+  for (const auto& process : rack.processes) process->adopt_map(map);
+  const std::vector<std::byte> bytes = map.encode();
+  rack.store.value.bytes.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  rack.store.is_up = true;
+  for (const bool has_previous_release : {true, false}) {
+    for (int step = 0; step < 4; ++step) {
+      RackView view = get_view(*rack.processes[0]);
+      if (has_previous_release) get_checked(view.reports[1]).peer_process_ids.clear();
+      rack.processes[0]->controller.run_step(view);
+    }
+    EXPECT_EQ(rack.get_stored_map().lineage.branches.empty(), has_previous_release);
+  }
+}
+
+TEST(DrainedDeviceTest, RunningOneBlocksNoNewPoolOnTheOthers) {
+  for (const std::uint32_t drained_id : {0, 3}) {
+    for (const bool has_shared_cluster : {false, true}) {
+      SCOPED_TRACE(concatenate("device ", drained_id, ", shared cluster ", has_shared_cluster));
+      VirtualRack rack(4);
+      if (has_shared_cluster)
+        rack.store.shared_cluster = std::make_shared<std::map<std::string, std::string>>();
+      wait_for_redundancy(rack);
+      rack.run_until([&] { return rack.request_change(drained_id, DeviceState::draining); });
+      rack.run_for(10s);
+      const ShardMap map = rack.get_stored_map();
+      ASSERT_EQ(map.devices[drained_id].state, DeviceState::drained);
+      for (std::uint32_t id = 0; id < 4; ++id)
+        rack.replace_memory(id, {id == drained_id ? rack.memories[id].map : nullptr});
+      restart_all_devices(rack);
+      rack.run_for(100ms);
+      ASSERT_NO_FATAL_FAILURE(wait_for_redundancy(rack));
+      EXPECT_NE(rack.get_stored_map().geometry.pool_id, map.geometry.pool_id);
+    }
+  }
+}
+
 TEST_F(LineageTest, RollingUpgradeKeepsTheKeyOfThePreviousRelease) {
   rack.restart_device(0);
   rack.run_for(200ms);

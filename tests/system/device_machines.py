@@ -36,8 +36,8 @@ class DeviceMachines:
         for device in range(len(self.racks)):
             self.start_device(device)
 
-    def start_nodes(self):
-        self.wait_for_repair(self.racks[-1], 3)
+    def start_nodes(self, serving_count=3):
+        self.wait_for_repair(self.racks[-1], serving_count)
         for node in range(2):
             self.client.run_command("node", "--detach", node=node, metrics_listen="off",
                                     pool_address=format_addresses(range(len(self.racks))),

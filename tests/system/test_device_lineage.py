@@ -132,15 +132,55 @@ def test_empty_device_with_earlier_settings_joins_after_a_restart_of_all(machine
     machines.assert_pool_is_whole(serving_count=4)
 
 
-def test_erased_drained_devices_join_the_pool_instead_of_creating_another(machines):
+def retire_original_devices(machines):
+    """Returns the pool's id."""
     machines.start_pool()
     for device in range(3):
         machines.add_device()
         machines.client.run_command("device", "drain", device)
     pool_id = get_status(machines.client)["pool"]["id"]
     machines.stop_devices(0, 1, 2, keeps_pool=False)
+    return pool_id
+
+
+def test_retired_devices_that_start_first_wait_for_the_serving_ones(machines):
+    pool_id = retire_original_devices(machines)
+    machines.client.run_command("down", reap_timeout=0)
+    machines.stop_devices(3, 4, 5)
+    for device in range(3):
+        machines.start_device(device)
+    # Each device must look for the serving ones, whose addresses only the kept map has.
+    for rack in machines.racks[:3]:
+        wait_for_log(rack, "device 5: ")
+    for device in range(3, 6):
+        machines.start_device(device)
+    wait_for_repair(machines.racks[0], 6)
+    assert get_status(machines.racks[0])["pool"]["id"] == pool_id
+    machines.start_nodes(serving_count=6)
+    machines.assert_pool_is_whole(serving_count=6)
+
+
+def test_erased_drained_devices_join_the_pool_instead_of_creating_another(machines):
+    pool_id = retire_original_devices(machines)
+    assert read_files(machines.racks[2])
+    machines.stop_devices(0, 1, 2, keeps_pool=False)
+    assert not any(read_files(rack) for rack in machines.racks[:3])
     for device in range(3):
         machines.start_device(device)
     wait_for_repair(machines.racks[0], 6)
     assert get_status(machines.racks[0])["pool"]["id"] == pool_id
     machines.assert_pool_is_whole(serving_count=6)
+
+
+def test_grown_rack_starts_empty_with_its_original_settings_after_a_power_failure(create_rack):
+    options = {"devices": 3, "nodes": 2, "pool_size": "64MiB", "pool_threads": 1}
+    rack = create_rack()
+    rack.run_command("up", **options)
+    rack.run_command("device", "add")
+    wait_for_repair(rack, 4)
+    for fault in ("pause", "erase"):
+        for device in range(4):
+            inject_device_fault(rack, fault, device)
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    assert "created an empty one" in rack.run_command("up", **options).stderr
+    wait_for_repair(rack, 4)

@@ -145,7 +145,9 @@ ShardMap Controller::plan_map(const RackView& view, const ShardMap& map) {
       pending.base_version = map.version;
     }
   }
-  if (std::ranges::all_of(map.chains, &ReplicaChain::is_lost))
+  // Release 0.3.0 cannot decode a map with a branch, so a device of that release replaces the pool.
+  if (std::ranges::all_of(map.chains, &ReplicaChain::is_lost) &&
+      !has_report(view, &DeviceReport::is_from_previous_release))
     return create_pool(&map).value_or(next);
   return next;
 }
@@ -194,6 +196,14 @@ bool Controller::handle_result(const RackView& view, const ShardMap* map,
 
 std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
   const std::shared_ptr<const ShardMap> map = host_.get_map();
+  // After a power failure of all devices, only the maps on their disks are left.
+  const bool is_pool_gone = !has_report(view, [](const DeviceReport& report) {
+    return report.has_adopted_map || report.has_replicas();
+  });
+  // Release 0.3.0 then waits for the first device, and this one has forgotten its map.
+  const bool has_previous_release = has_report(view, &DeviceReport::is_from_previous_release);
+  const std::optional<DeviceId> seeding_device =
+      is_pool_gone && has_previous_release ? view.find_first_device() : select_newest_map(view);
   if (!has_reports_for_seed(view, map.get()) || view.is_drained(view.own_device) ||
       !view.is_identity_confirmed() ||
       has_report(view,
@@ -201,19 +211,13 @@ std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
                    return report.store_digest != store_digest_.load() ||
                           view.is_identity_disputed(report.device);
                  }) ||
-      select_newest_map(view) != view.own_device) {
+      seeding_device != view.own_device) {
     return std::nullopt;
   }
-  // After a power failure of all devices, only the maps on their disks are left.
-  if (!map || !has_report(view, [](const DeviceReport& report) {
-        return report.has_adopted_map || report.has_replicas();
-      })) {
-    return create_pool(map.get());
-  }
+  if (!map || is_pool_gone) return create_pool(map.get());
   ShardMap seed_map = *map;
   // Release 0.3.0 cannot decode a map with a branch.
-  if (!has_report(view, &DeviceReport::is_from_previous_release) &&
-      !RACKPOOL_MUTANT(seed_without_branch))
+  if (!has_previous_release && !RACKPOOL_MUTANT(seed_without_branch))
     seed_map.begin_branch(*map, get_system_runtime().get_random());
   return seed_map;
 }

@@ -78,6 +78,15 @@ bool has_healthy_copies(const RackView& view, const ShardMap& map, const std::ve
   });
 }
 
+const std::vector<DeviceState>& select_device_states(const RackView& view) {
+  const DeviceReport* source = &view.get_own_report();
+  if (source->has_adopted_map) return source->device_states;
+  for (const std::optional<DeviceReport>& report : view.reports) {
+    if (report && report->map_version > source->map_version) source = &*report;
+  }
+  return source->device_states;
+}
+
 }  // namespace
 
 std::vector<std::size_t> count_members(const ShardMap& map) {
@@ -91,13 +100,8 @@ std::vector<std::size_t> count_members(const ShardMap& map) {
 }
 
 bool RackView::is_drained(DeviceId device) const {
-  const DeviceReport* source = &get_own_report();
-  for (const std::optional<DeviceReport>& report : reports) {
-    if (report && !get_own_report().has_adopted_map && report->map_version > source->map_version)
-      source = &*report;
-  }
-  return to_integer(device) < source->device_states.size() &&
-         source->device_states[to_integer(device)] == DeviceState::drained;
+  const std::vector<DeviceState>& states = select_device_states(*this);
+  return to_integer(device) < states.size() && states[to_integer(device)] == DeviceState::drained;
 }
 
 RackView RackView::omit_drained_peers() const {
@@ -105,6 +109,9 @@ RackView RackView::omit_drained_peers() const {
   for (std::uint32_t id = 0; id < get_device_count(); ++id) {
     if (DeviceId{id} != own_device && is_drained(DeviceId{id})) view.reports[id].reset();
   }
+  // If only the omitted peers have a map, they must still count as drained in the result.
+  if (select_device_states(view).empty())
+    get_checked(view.reports[to_integer(own_device)]).device_states = select_device_states(*this);
   return view;
 }
 

@@ -27,6 +27,25 @@ bool has_all_responses(const RackView& view) {
   return merged_view.has_all_reports();
 }
 
+// Of two devices without replicas, the one with the higher rank forgets its map.
+std::pair<bool, DeviceId> get_yield_rank(const DeviceReport& report) {
+  const std::size_t index = to_integer(report.device);
+  return {
+      index < report.device_states.size() && report.device_states[index] == DeviceState::drained,
+      report.device};
+}
+
+// Release 0.3.0 cannot decode a map with a branch, so the pool that it joins descends from no map.
+bool needs_pool_without_lineage(const RackView& whole_view) {
+  const RackView view = whole_view.omit_drained_peers();
+  bool has_previous_release = false;
+  for (const std::optional<DeviceReport>& report : view.reports) {
+    if (report && report->has_adopted_map) return false;
+    has_previous_release |= report && report->is_from_previous_release();
+  }
+  return has_previous_release && view.has_all_reports();
+}
+
 // A device's map is part of its memory, and a device reports no memory that it knows to be old.
 bool has_kept_memory(const RackView& view, const ReplicaChain& chain, const ChainMember& member) {
   if (to_integer(member.device) >= view.get_device_count()) return false;
@@ -78,11 +97,13 @@ bool should_forget_map(const RackView& view) {
       })) {
     return false;
   }
+  if (needs_pool_without_lineage(view)) return true;
   return std::ranges::any_of(view.conflicting_reports, [&](const DeviceReport& report) {
     if (check_compatible(own_report, report)) return false;
     if (report.has_adopted_map && report.has_replicas()) return true;
     return !own_report.get_map_position().has_common_branch(report.get_map_position()) &&
-           has_all_responses(view) && (report.has_replicas() || report.device < view.own_device);
+           has_all_responses(view) &&
+           (report.has_replicas() || get_yield_rank(report) < get_yield_rank(own_report));
   });
 }
 

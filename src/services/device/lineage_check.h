@@ -18,7 +18,8 @@ namespace rackpool::device {
 
 // Whether this device must give its map up, so that it can join the devices that contradict it.
 // That needs a side without any replica. A map that shares a branch with theirs may prove their
-// replicas old, so it yields only to a running pool.
+// replicas old, so it yields only to a running pool. A stopped pool without any replica also gives
+// its maps up if a device runs release 0.3.0, which can join only a pool without a lineage.
 [[nodiscard]] bool should_forget_map(const RackView& view);
 
 // For example "the map of pool 1f3a, branch 77c0".

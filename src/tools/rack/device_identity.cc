@@ -49,6 +49,16 @@ const ShardMap* find_newest_saved_map(const SavedDeviceMaps& maps) {
   return newest == maps.end() ? nullptr : &newest->second;
 }
 
+bool are_original_devices_retired(const SavedDeviceMaps& maps) {
+  const ShardMap* const map = find_newest_saved_map(maps);
+  // A device can be stopped before it has adopted the map that ends its drain.
+  const auto is_retired = [&](std::uint32_t id) {
+    return id < map->device_count && map->get_device_state(DeviceId{id}) != DeviceState::serving;
+  };
+  return map != nullptr && is_retired(0) && is_retired(1) &&
+         std::ranges::all_of(maps, is_retired, &SavedDeviceMaps::value_type::first);
+}
+
 Status check_all_devices_are_local(const RackLayout& rack, const SavedDeviceMaps& maps) {
   const ShardMap* const map = find_newest_saved_map(maps);
   if (map == nullptr) return {};

@@ -16,6 +16,11 @@ using SavedDeviceMaps = std::map<std::uint32_t, ShardMap>;
 // Returns null if `maps` is empty.
 [[nodiscard]] const ShardMap* find_newest_saved_map(const SavedDeviceMaps& maps);
 
+// Whether devices 0 and 1 and all devices of `maps` have left service. The devices that the
+// original settings name may then all be empty, and only such a map keeps them from creating a
+// second pool.
+[[nodiscard]] bool are_original_devices_retired(const SavedDeviceMaps& maps);
+
 // For a start of all devices on this machine. Fails with `conflict` unless the directory keeps no
 // device, or a majority of its pool's devices with a copy of each shard.
 [[nodiscard]] Status check_all_devices_are_local(const daemon::RackLayout& rack,

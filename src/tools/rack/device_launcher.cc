@@ -283,6 +283,11 @@ Status resolve_device_settings(const RackLayout& rack, Settings& settings,
     if (settings.device_count > 1)
       settings.device_count = std::max(settings.device_count, pool->device_count);
     RACKPOOL_TRY(take_count(pool->device_count, "the existing pool"));
+  } else if (settings.device_count > 1) {
+    // After a power failure, only the maps on disk are left, and the devices wait for all in them.
+    const SavedDeviceMaps saved_maps = load_saved_device_maps(rack);
+    if (const ShardMap* const map = find_newest_saved_map(saved_maps))
+      settings.device_count = std::max(settings.device_count, map->device_count);
   }
   if (settings.device_count == 1) {
     if (!has_device_memory(rack)) return {};

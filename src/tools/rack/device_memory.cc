@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <iostream>
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
@@ -12,6 +13,7 @@
 #include "services/device/lock_extensions.h"
 #include "services/device/map_file.h"
 #include "services/support/files.h"
+#include "tools/rack/device_identity.h"
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
@@ -175,10 +177,23 @@ Status erase_device_memory(const RackLayout& rack, std::uint32_t device_id) {
 
 namespace {
 
+// Returns the maps that must outlive the devices' memory, after it has written them to disk.
+Result<SavedDeviceMaps> persist_retired_maps(const RackLayout& rack) {
+  SavedDeviceMaps maps = load_saved_device_maps(rack);
+  if (!are_original_devices_retired(maps)) return SavedDeviceMaps{};
+  for (const auto& [id, map] : maps) {
+    RACKPOOL_TRY(device::MapFile(rack.get_device_map_file(id)).save_map(map));
+    std::cerr << "rackpool: kept the shard map of drained device " << id
+              << ", so that it cannot create a second pool; 'rackpool down' again deletes it\n";
+  }
+  return maps;
+}
+
 Status remove_memory_directory(const RackLayout& rack) {
+  RACKPOOL_ASSIGN(retired_maps, persist_retired_maps(rack));
   for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id) {
     RACKPOOL_TRY(erase_device_memory(rack, id));
-    ::unlink(rack.get_device_map_file(id).c_str());
+    if (!retired_maps.contains(id)) ::unlink(rack.get_device_map_file(id).c_str());
   }
   if (!has_memory_link(rack)) return {};
   if (is_memory_present(rack)) device::remove_local_access_files(rack.directory);
@@ -202,7 +217,12 @@ void wait_for_device_locks(const RackLayout& rack) {
 }
 
 Status remove_device_memory(const RackLayout& rack) {
-  if (has_device_memory(rack)) RACKPOOL_TRY(remove_memory_directory(rack));
+  if (has_device_memory(rack)) {
+    RACKPOOL_TRY(remove_memory_directory(rack));
+  } else {
+    for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id)
+      ::unlink(rack.get_device_map_file(id).c_str());
+  }
   ::unlink(rack.get_conversion_file().c_str());
   return {};
 }

@@ -26,6 +26,7 @@ namespace rackpool::rack {
 // Precedes the deletion of a pool that has served, whose lock extensions the next one would ignore.
 void wait_for_device_locks(const daemon::RackLayout& rack);
 // Removes the memory and the snapshots of all devices, and the record of their conversion.
+// If `are_original_devices_retired`, their maps stay until a call that finds no memory.
 [[nodiscard]] Status remove_device_memory(const daemon::RackLayout& rack);
 
 }  // namespace rackpool::rack

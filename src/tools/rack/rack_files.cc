@@ -18,6 +18,7 @@
 #include "services/support/files.h"
 #include "services/support/process.h"
 #include "services/support/record_directory_migration.h"
+#include "tools/rack/device_identity.h"
 #include "tools/rack/device_memory.h"
 #include "tools/rack/memory_pool.h"
 
@@ -438,7 +439,8 @@ Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool kee
   if (!keeps_pool) ::unlink(rack.get_host_file().c_str());
   remove_temporary_files(rack.get_nodes_directory());
   ::rename(rack.get_marker_file().c_str(), rack.get_stopped_marker_file().c_str());
-  if (!keeps_pool && !has_kept_snapshots(rack)) remove_empty_directories(rack);
+  if (!keeps_pool && !has_kept_snapshots(rack) && load_saved_device_maps(rack).empty())
+    remove_empty_directories(rack);
   return {};
 }
 
