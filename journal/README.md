@@ -29,6 +29,9 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Where the cores and the p99 of Tundra's load go](decisions/tundra-load.md)
 - [The figures of release 0.3.0](decisions/release-0.3.0-figures.md)
 - [One copy of image pages](decisions/single-copy-pages.md)
+- [What `is_redundant` needs from disks and etcd](decisions/device-health.md)
+- [Devices with less memory than two full copies](decisions/device-memory.md)
+- [Which map may take a device's replicas](decisions/map-lineage.md)
 
 ### Bugs
 
@@ -66,6 +69,42 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Repeated commands excluded a new device](bugs/attaches-excluded-a-new-device.md)
 - [A lost shard kept `up` from starting a kept pool](bugs/lost-shard-blocked-up.md)
 - [The pool reported redundancy while etcd had two voters](bugs/redundancy-without-etcd-quorum.md)
+- [An added device that restarts at another address never rejoins](bugs/added-device-at-a-new-address.md)
+- [A changed device id ignored the saved memory](bugs/changed-device-id-ignored-memory.md)
+- [A pool that is converted to two machines stays on the first](bugs/converted-pool-stays-on-one-of-two-devices.md)
+- [Under a cgroup's memory limit, puts got all devices killed](bugs/devices-exceeded-cgroup-limit.md)
+- [A lost pool of several devices was replaced without a report](bugs/devices-started-empty-silently.md)
+- [A running drained device blocked a new pool](bugs/drained-device-blocked-a-new-pool.md)
+- [Erased drained devices created a second pool](bugs/drained-devices-created-a-second-pool.md)
+- [A copied device id marked healthy shards as lost](bugs/duplicate-device-marked-shards-lost.md)
+- [An empty device did not find a grown pool](bugs/empty-device-missed-a-grown-pool.md)
+- [An etcd URL with a trailing slash was accepted, and never worked](bugs/etcd-url-with-a-trailing-slash.md)
+- [A failed link between a head and its incomplete tail stopped the shard](bugs/failed-link-blocked-a-repair.md)
+- [A spare whose etcd member could not start kept etcd at two voters](bugs/failing-spare-blocked-an-etcd-voter.md)
+- [A full disk ended the private etcd](bugs/full-disk-ended-private-etcd.md)
+- [An etcd that refused writes counted as healthy](bugs/full-etcd-counted-as-healthy.md)
+- [A grown rack stayed down after a power failure](bugs/grown-rack-stayed-down-after-a-power-failure.md)
+- [The drain of a device with a hung disk stopped the pool](bugs/hung-disk-blocked-a-drain.md)
+- [One start without its settings destroyed a pool on all machines](bugs/local-start-forked-a-pool.md)
+- [A new private etcd waited for a device without replicas](bugs/new-etcd-waited-for-an-unused-device.md)
+- [Nodes kept a device's first IP address](bugs/nodes-kept-a-devices-ip-address.md)
+- [Cached pages took the devices' memory from values](bugs/pages-took-the-memory-of-values.md)
+- [A power failure during a rolling upgrade left no pool](bugs/power-failure-during-an-upgrade.md)
+- [A device with a read-only disk counted as healthy](bugs/read-only-disk-counted-as-healthy.md)
+- [After a failover, reads of lost pages crashed a second device](bugs/reads-of-lost-pages-crashed-a-device.md)
+- [Pages that need two copies kept one after a shortage of memory](bugs/redundant-pool-had-single-copy-pages.md)
+- [A hung device that resumed after its replacement stopped the pool](bugs/replaced-device-resumed.md)
+- [With little memory, one device's restart left shards with one copy](bugs/restart-of-a-device-left-single-copies.md)
+- [A pool did not return after a restart of all devices with little memory](bugs/restart-of-devices-needed-more-memory.md)
+- [With an operator's etcd, a restart waits for a dead device that has no replica](bugs/restart-waits-for-a-dead-device.md)
+- [A restored etcd continues from an older map while the only device with the newest one is silent](bugs/restored-etcd-beside-a-silent-device.md)
+- [An etcd backup of an earlier pool deleted the current one](bugs/restored-etcd-deleted-a-pool.md)
+- [Retired devices that started first created a second pool](bugs/retired-devices-started-first.md)
+- [A second rack with copied settings destroyed a pool through a shared etcd](bugs/second-rack-shared-the-map-key.md)
+- [`rackpool status` prevented the failover of a device that no node reached](bugs/status-hid-an-isolated-device.md)
+- [An executor's successor accepts an overwrite of an unsealed value](bugs/successor-forgets-written-lines.md)
+- [The error of `up` about etcd quoted an unrelated log line](bugs/up-omitted-the-etcd-error.md)
+- [Waits that grow with the size of the pool](bugs/waits-that-grow-with-the-pool.md)
 
 ## Leases and fences
 
@@ -102,6 +141,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Writes to a hot key](decisions/hot-keys.md)
 - [Lookup and publish speed](decisions/lookup-and-publish-speed.md)
 - [Growing the index](decisions/index-growth.md)
+- [One clock, in the executor](decisions/executor-clock.md)
+- [Tenants' snapshots do not delay each other](decisions/tenant-isolation-of-snapshots.md)
 
 ### Bugs
 
@@ -118,6 +159,25 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A write of a colliding key makes a damaged key absent](bugs/write-of-a-colliding-key.md)
 - [A conditional insert succeeded although its key had a value](bugs/insert-beside-a-destroyed-rival.md)
 - [A larger index lowered quotas and took the cleaner's headroom](bugs/index-growth-took-quota-and-headroom.md)
+- [A C call that failed in an exit handler freed memory twice](bugs/c-call-at-exit-freed-twice.md)
+- [`compute_expiry` succeeded on a fenced session](bugs/fenced-session-computed-expiry.md)
+- [A full group of asynchronous puts waited for a further call](bugs/full-async-group-was-not-sent.md)
+- [A key reservation delayed its tenant's unrelated keys](bugs/key-reservation-delayed-unrelated-keys.md)
+- [A node that lost the election of the timekeeper wrote values that expired early](bugs/lost-takeover-expired-early.md)
+- [A dozen tenants' `MGET`s pause the `MSET`s of every other tenant](bugs/overlapping-pauses-stop-other-tenants.md)
+- [A paused tail that takes over delays every expiry by its pause](bugs/paused-tail-delays-expiry.md)
+- [Another tenant's erases starved a snapshot of release 0.3.0](bugs/previous-release-snapshot-starved.md)
+- [Reads failed, waited or repeated because of expired values](bugs/reads-failed-at-expired-values.md)
+- [More than 1,024 values followed a `visit` that returned false](bugs/resumed-scan-exceeded-its-bound.md)
+- [A slow snapshot returned an expired value](bugs/slow-snapshot-returned-an-expired-value.md)
+- [A snapshot delayed other tenants' writes](bugs/snapshot-delayed-other-tenants.md)
+- [A snapshot of expiring keys hung](bugs/snapshot-of-expiring-keys-hung.md)
+- [A stopped uptime made values expire early](bugs/stopped-uptime-expired-early.md)
+- [A native takeover used the new host's wall clock](bugs/takeover-used-the-wall-clock.md)
+- [Each change of the timekeeper set the pool's time back](bugs/takeovers-delayed-expiry.md)
+- [A rolling upgrade took the pool's time from wall clocks](bugs/upgrade-used-wall-clocks.md)
+- [Behind a pool process of 0.3.0, an erase of an expiring key fenced the upgraded node](bugs/write-without-a-clock-fenced-its-node.md)
+- [A wrong wall clock erased values after a restart of the pool process](bugs/wrong-wall-clock-expired-values.md)
 
 ## Space, cleaning and quotas
 
@@ -160,6 +220,11 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [One stalled put filled the pool](bugs/stalled-put-filled-the-pool.md)
 - [A thread that ended during `exit` crashed a TCP application](bugs/thread-ended-during-openssl-cleanup.md)
 - [Threads bypassed the quotas during another thread's sample](bugs/threads-bypassed-quotas.md)
+- [Damage and exports lost a tenant's own quota](bugs/own-quotas-were-lost.md)
+- [Puts wait for segments when many nodes write](bugs/puts-wait-for-segments.md)
+- [Three ways in which a key quota miscounts](bugs/quotas-miscount-keys.md)
+- [A recount reverted a quota that a command of 0.3.0 had changed](bugs/recount-reverted-a-quota.md)
+- [The tombstones of a failed writer held their slots and quota](bugs/tombstones-of-a-failed-writer.md)
 
 ## Locks
 
@@ -194,6 +259,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A signal to both processes of `lock` reached the command twice](bugs/signal-to-both-lock-processes.md)
 - [An application's signals shortened every lock extension](bugs/signals-shorten-extensions.md)
 - [A clock that was behind repeated fencing tokens](bugs/slow-clock-repeated-tokens.md)
+- [`down` of several devices did not wait for lock extensions](bugs/down-of-devices-ignored-lock-extensions.md)
+- [The successor of a pool of several devices had lower fencing tokens](bugs/tokens-of-devices-were-not-recorded.md)
 
 ## Pool files and formats
 
@@ -253,6 +320,22 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [`sudo down` left a user's pool file marked as in use](bugs/sudo-down-left-pool-file-in-use.md)
 - [A torn copy was served at the original path](bugs/torn-copy-at-the-original-path.md)
 - [`check` hung on a damaged node count](bugs/check-hung-after-resize-word-damage.md)
+- [An application in a container left cleanly, and a reboot lost every value](bugs/container-exit-lost-the-snapshot.md)
+- [A copy of the pool file from before a conversion was served](bugs/copy-from-before-a-conversion-was-served.md)
+- [A full disk at a boot made `up` delete the snapshots of all devices](bugs/failed-start-deleted-device-snapshots.md)
+- [A failed start deleted the snapshot](bugs/file-size-limit-lost-the-snapshot.md)
+- [`down --keep-pool` reported success without a snapshot](bugs/keep-pool-hid-a-failed-migration.md)
+- [A conversion that was killed between two unlinks could not be repeated](bugs/killed-conversion-never-completed.md)
+- [After a kill during a device's start, a stop kept a retired snapshot](bugs/killed-device-start-kept-a-retired-snapshot.md)
+- [An application got no error for a snapshot that met a full disk](bugs/leave-hid-a-failed-snapshot.md)
+- [A logout after a kill of the pool process loses a user's pool (open, D1)](bugs/logout-after-a-killed-pool-process.md)
+- [After a logout, `down --keep-pool` killed healthy devices and saved nothing](bugs/logout-lost-running-devices.md)
+- [An older pool file is served if its generation record is lost (partly open, D4)](bugs/older-copy-without-its-record.md)
+- [An application that saw the rack directory at another path saved no snapshot](bugs/rack-at-another-path-saved-no-snapshot.md)
+- [A `resize` beyond the cgroup's memory limit killed the pool process at every start](bugs/resize-beyond-cgroup-limit-stopped-pool.md)
+- [With a slow disk, `up` of several devices timed out after every reboot](bugs/slow-disk-timed-out-the-start-of-devices.md)
+- [Stopping `rackpool-pool.service` while its process is dead saves no snapshot](bugs/stop-of-a-dead-pool-unit-saves-no-snapshot.md)
+- [A failed write-back left no evidence after a kill of the executor (partly open, D3)](bugs/write-error-that-no-process-saw.md)
 
 ## The native back end and its hosts
 
@@ -347,6 +430,13 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A stale or wrong address redirected a rack](bugs/wrong-address-redirected-rack.md)
 - [A mirror's wrong bytes failed pulls and reads although the registry was right](bugs/wrong-mirror-bytes-had-no-fallback.md)
 - [A refused token before an outage kept the grace](bugs/refused-token-before-an-outage.md)
+- [A failed pull ended the grace of a tag's pooled version](bugs/failed-pull-moved-the-grant-of-a-tag.md)
+- [A mirror's refusal did not end the outage grace](bugs/mirror-denial-kept-grace.md)
+- [A start index without its blobs ended the outage grace](bugs/missing-index-blob-ended-outage-grace.md)
+- [During an outage, a tag ran the version before its last pull](bugs/outage-tag-ran-replaced-version.md)
+- [A refused client certificate counted as an outage](bugs/refused-client-certificate-counted-as-outage.md)
+- [A removed system authority stayed trusted](bugs/removed-authority-stayed-trusted.md)
+- [A slow pull replaced the outage grant of a later pull](bugs/slow-pull-reverted-a-grant.md)
 
 ## Images
 
@@ -411,6 +501,19 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A waiting read ignored tenants that mounted its layer later](bugs/waiting-read-ignored-new-tenants.md)
 - [One tenant's waiting threads blocked every tenant's uncached reads](bugs/waiting-threads-blocked-other-tenants.md)
 - [A stray store could cut another node's link](bugs/writable-switch-state.md)
+- [A confirmed tree refetched only from its first repository](bugs/confirmed-tree-refetched-from-one-repository.md)
+- [An error page gave a running container `EIO` at once](bugs/error-page-failed-a-refetch.md)
+- [An error page during a fill killed an image's containers in the whole rack](bugs/error-page-rejected-an-index.md)
+- [One failed attempt of a fill failed its waiting reads](bugs/failed-attempt-ended-waiting-reads.md)
+- [A lazy read ignored `images.retry_timeout`](bugs/lazy-read-ignored-retry-timeout.md)
+- [`optimize` failed once the registry had deleted another referrer](bugs/optimize-after-registry-garbage-collection.md)
+- [Three cases in which an image's bytes are read again](bugs/pages-that-are-fetched-again.md)
+- [After a restart during a fill, pooled pages needed the registry](bugs/restart-hid-the-pages-of-a-fill.md)
+- [A reverted page of a node's database gave old records](bugs/reverted-database-page.md)
+- [A second lazy start of an image gave its containers `EIO`](bugs/second-fill-deleted-refetch-source.md)
+- [A lazy read failed with an old denial](bugs/stale-denial-failed-a-lazy-read.md)
+- [With unwritable records, a lazily started container got `EIO`](bugs/unrecorded-verdict-failed-a-lazy-read.md)
+- [Zero-copy layers are verified only once](bugs/zero-copy-layers-are-verified-once.md)
 
 ## Mounts and containers
 
@@ -531,6 +634,13 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A slow pull blocked every pod's start](bugs/slow-pull-blocked-pod-starts.md)
 - [A healthy node kept its taint after a lost reply](bugs/taint-after-a-lost-reply.md)
 - [The taint service's user could change more than its taint](bugs/taint-user-permissions.md)
+- [After the pool starts empty, one new host stops the pods of all other hosts](bugs/changed-node-id-breaks-containerd.md)
+- [The secret of a removed, lazily started image stayed on the node](bugs/confirmed-tree-kept-a-secret.md)
+- [The installer deletes a retagged sandbox image, and no pod starts afterwards](bugs/installer-removes-a-retagged-sandbox-image.md)
+- [A container of a lazily pulled image lost its writable layer after `down`](bugs/lazy-snapshot-unusable-after-down.md)
+- [The proxy withholds a private mirror's password from containerd](bugs/proxy-withholds-a-mirrors-password.md)
+- [The authorisation of a removed image started new containers](bugs/removed-authorisation-started-new-containers.md)
+- [The documented removal of a second node reinstalled RackPool on the first](bugs/second-node-removal-reinstalled-the-first.md)
 
 ## Backups
 
@@ -558,6 +668,17 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [An import skipped a second export after unaligned padding](bugs/import-skipped-an-unaligned-export.md)
 - [A slow export beside large atomic publishes was always cancelled](bugs/slow-export-was-cancelled.md)
 - [The backup of a small full pool does not import whole](bugs/small-full-pool-does-not-import.md)
+- [A backup kept the keys that were erased after its scan had read them](bugs/backup-kept-scanned-keys.md)
+- [An import made revoked tokens valid again](bugs/import-revived-revoked-tokens.md)
+- [A killed `restore` lost own quotas and a grown node count](bugs/interrupted-restore-lost-limits.md)
+- [The temporary file of scanned keys made an export fail](bugs/key-file-filled-the-exports-disk.md)
+- [An export's output damaged a backup that the command could not read](bugs/messages-damaged-an-unreadable-backup.md)
+- [A rotated token stayed valid after the import of a newer backup](bugs/newer-backup-kept-a-revoked-token.md)
+- [A pool file on a read-only file system could not be exported](bugs/no-export-from-a-read-only-disk.md)
+- [A restore dropped the values of levels whose directory was damaged](bugs/restore-dropped-levels.md)
+- [After `restore`, values stopped expiring and backups lost them](bugs/restore-erased-the-time.md)
+- [One tenant's token limit aborted every import](bugs/token-limit-aborted-an-import.md)
+- [A restored torn file can have a part of an atomic publish, or a put that failed](bugs/torn-file-splits-atomic-publishes.md)
 
 ## Commands, services and packaging
 
@@ -607,6 +728,23 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [`sudo down` skipped a pool file in a supplementary group's directory](bugs/sudo-down-lacked-supplementary-groups.md)
 - [`sudo down --keep-pool` left a user's pool in `/dev/shm`](bugs/sudo-down-left-a-pool-in-memory.md)
 - [--tenant took the next option as its value](bugs/tenant-option-consumed-the-next-option.md)
+- [Batched commands outlived their token and their time to live](bugs/batched-commands-outlived-their-checks.md)
+- [A busy, healthy gateway lets its watches expire](bugs/busy-gateway-aborts-watches.md)
+- [`DEL` replied `TRYAGAIN` after it had erased keys](bugs/del-invited-a-retry-after-erasing.md)
+- [`EXEC` committed after an oversized `WATCH`](bugs/exec-committed-after-an-oversized-watch.md)
+- [One `EXEC` took gigabytes](bugs/exec-exceeded-the-buffer-limit.md)
+- [The gateway called documented commands unknown](bugs/gateway-called-its-stubs-unknown.md)
+- [`--gateway-listen` kept the settings file's address](bugs/gateway-flag-kept-the-files-address.md)
+- [`SCAN` with an invented odd cursor replies `CORRUPT` in an intact pool](bugs/invented-scan-cursor-reports-damage.md)
+- [Pipelined `GET`s missed a short-lived key](bugs/pipelined-gets-missed-a-short-lived-key.md)
+- [A port in use was reported as "Success"](bugs/port-in-use-reported-as-success.md)
+- [A repeated `resize` skipped the node that had failed to start](bugs/repeated-resize-skipped-a-failed-node.md)
+- [An uncontended `EXEC` on a slow link never committed](bugs/slow-exec-never-committed.md)
+- [Small connections took all of the gateway's buffers](bugs/small-connections-took-all-buffers.md)
+- [Other tenants' `MGET`s make a tenant's `MGET` wait, and reply `TRYAGAIN`](bugs/snapshots-of-other-tenants-fail-mget.md)
+- [`WATCH` was slow, and aborted without a write](bugs/watch-was-slow-and-aborted-needlessly.md)
+- [Wrong passwords delayed every tenant's `AUTH`](bugs/wrong-passwords-delayed-all-tenants.md)
+- [Wrong passwords with distinct tenant names delay every new connection](bugs/wrong-tenant-names-delay-authentication.md)
 
 ## Tests, benchmarks and the build
 
@@ -647,3 +785,4 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Torture failed at 1,000 `file` nodes, and two fixes were undone](bugs/torture-failures-on-a-slow-machine.md)
 - [What the independent check found](bugs/torture-findings.md)
 - [A raised timeout, and a timer without a test](bugs/weak-tests.md)
+- [Open leads](bugs/open-leads.md)
