@@ -8,6 +8,7 @@ import pytest
 
 from device_fixtures import get_status, inject_device_fault, start_devices, wait_for_repair
 from device_machines import create_machines, format_addresses  # noqa: F401
+from expected_failures import expect_promise, mark_known_issue
 from rack_driver import EXIT_OTHER, needs_root, wait_until
 
 pytestmark = [needs_root, pytest.mark.cores(2)]
@@ -170,6 +171,18 @@ def test_erased_drained_devices_join_the_pool_instead_of_creating_another(machin
     wait_for_repair(machines.racks[0], 6)
     assert get_status(machines.racks[0])["pool"]["id"] == pool_id
     machines.assert_pool_is_whole(serving_count=6)
+
+
+@mark_known_issue("Nothing tells an empty device that its pool has moved to other devices.")
+def test_wiped_retired_devices_that_start_first_create_no_second_pool(machines):
+    pool_id = retire_original_devices(machines)
+    machines.client.run_command("down", reap_timeout=0)
+    machines.stop_devices(0, 1, 2, keeps_pool=False)
+    machines.stop_devices(3, 4, 5)
+    for device in range(3):
+        machines.start_device(device)
+    wait_for_repair(machines.racks[0], 3)
+    expect_promise(get_status(machines.racks[0])["pool"]["id"] == pool_id, "a second pool serves")
 
 
 def test_grown_rack_starts_empty_with_its_original_settings_after_a_power_failure(create_rack):
