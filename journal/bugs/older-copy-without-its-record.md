@@ -5,8 +5,10 @@
 - **Cause.** Only the record knows of a later generation. A user's records are in `/var/tmp`, whose files systemd deletes after 30 days by default,
   so a pool that was stopped for that long lost its record without any fault.
 - **Fix.** Records have the sticky bit, which exempts a file from that cleaning. An existing record gets it at its next write.
-- **What stays, and why no fix is possible.** A cleanly stopped file must open on another machine. Take a machine without records and a file of
+- **Why another machine has no fix.** A cleanly stopped file must open on another machine. Take a machine without records and a file of
   generation N. In one history, that file is current; in another, generation N + 2 ran elsewhere after the copy was made. The machine holds the same
-  bytes in both, so it accepts both or refuses both. A machine whose records were deleted is in the same state as a reinstalled one.
+  bytes in both, so it accepts both or refuses both.
+- **Partly fixable.** A second reader found that this argument does not cover deleted records on the same machine: a machine id in the superblock
+  would detect them. That changes the format, and was not tried.
 - **Cost.** None.
 - **Tests.** `test_cleaning_of_temporary_files_keeps_the_records`; `test_older_copy_without_its_record_is_refused` is a strict expected failure.

@@ -58,7 +58,7 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 ## Known issues that can be fixed
 
 A second reader found fixes possible for [V1](lock-across-replaced-pool.md), by a wait in `create_pool`, and for [V2](torn-file-splits-atomic-publishes.md), by a new pool format.
-A fix of V3 with a new pool format was only designed. One attempt at F7 was fenced in 5 of 5 runs, and no code was tried for D1. The arguments for D1, D3 and D4 were handed in without a second reader.
+A fix of V3 with a new pool format was only designed. One attempt at F7 was fenced in 5 of 5 runs, and no code was tried for D1. A second reader found D1, D3 and D4 partly fixable; their files say how.
 
 ## Tests that check less than before
 

@@ -153,6 +153,8 @@ Status remove_kept_pool(const RackLayout& rack) {
   if (!lock) return {};
   for (const char* name : {kPartialSnapshotName, kSnapshotName, kRetentionMarkerName})
     ::unlink((directory / name).c_str());
+  // A process that finds this link without the directory refuses the pool.
+  ::unlink(((rack.directory / kPoolMountPointName / "pool") += kSnapshotLinkSuffix).c_str());
   // A power failure must not bring the deleted values back.
   if (::rmdir(directory.c_str()) == 0) return sync_file(rack.get_nodes_directory());
   return make_system_error(concatenate("cannot remove ", directory));

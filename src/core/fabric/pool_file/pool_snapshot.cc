@@ -34,13 +34,18 @@ Result<std::optional<SnapshotDirectory>> open_snapshot_directory(const PoolFile&
     return std::nullopt;
   }
   std::error_code error;
-  const fs::path path = link.parent_path().filename() == kPoolMountPointName
+  const bool is_in_rack_directory = link.parent_path().filename() == kPoolMountPointName;
+  const fs::path path = is_in_rack_directory
                             ? link.parent_path().parent_path() / kSnapshotDirectoryPath
                             : fs::read_symlink(link, error);
   auto descriptor = ProcessLocalDescriptor::open(path, O_RDONLY | O_DIRECTORY);
-  // `rackpool down` removes the directory to give the pool up.
-  if (!descriptor && errno == ENOENT && access(path.parent_path().c_str(), F_OK) == 0)
+  // `rackpool down` removes the link and then the directory to give the pool up. A container can
+  // have the link and only a part of the rack directory.
+  if (!descriptor && errno == ENOENT &&
+      (is_in_rack_directory ? lstat(link.c_str(), &status) != 0
+                            : access(path.parent_path().c_str(), F_OK) == 0)) {
     return std::nullopt;
+  }
   if (descriptor && fstat(descriptor.get(), &status) == 0) {
     if (file_status.st_uid == 0 || status.st_uid == file_status.st_uid)
       return SnapshotDirectory{path, std::move(descriptor), file_status.st_uid};

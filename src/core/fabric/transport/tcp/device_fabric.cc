@@ -307,7 +307,8 @@ Result<std::shared_ptr<Fabric>> open_device_fabric(
   directory->addresses = addresses;
   for (std::size_t device = 0; device < std::min<std::size_t>(addresses.size(), kMaxDeviceCount);
        ++device) {
-    const Result<Endpoint> endpoint = directory->find_endpoint(device);
+    const Result<Endpoint> endpoint =
+        directory->endpoints.at(device).load_endpoint(addresses[device]);
     if (has_error(endpoint, ErrorCode::invalid_argument)) return tl::unexpected(endpoint.error());
   }
   Result<std::shared_ptr<Fabric>> fabric = shard::open_sharded_fabric(

@@ -24,25 +24,41 @@ std::shared_future<Result<Endpoint>> start_resolution(const std::string& address
   return future;
 }
 
+bool is_numeric_address(const std::string& address) {
+  return address.starts_with('[') || address.find_first_not_of("0123456789.:") == std::string::npos;
+}
+
 }  // namespace
+
+Result<Endpoint> EndpointCache::load_endpoint(const std::string& address) {
+  Result<Endpoint> endpoint = resolve_endpoint(address);
+  const std::scoped_lock lock(mutex_);
+  address_ = address;
+  endpoint_ = endpoint;
+  refresh_ = {};
+  refresh_time_ = endpoint && is_numeric_address(address)
+                      ? TimePoint::max()
+                      : get_system_runtime().get_time() + kRefreshInterval;
+  return endpoint;
+}
 
 Result<Endpoint> EndpointCache::find_endpoint(const std::string& address) {
   std::unique_lock lock(mutex_);
   const TimePoint now = get_system_runtime().get_time();
   if (address != address_) {
-    lock.unlock();
-    RACKPOOL_ASSIGN(endpoint, resolve_endpoint(address));
-    lock.lock();
+    if (is_numeric_address(address)) {
+      lock.unlock();
+      return load_endpoint(address);
+    }
     address_ = address;
-    endpoint_ = endpoint;
+    endpoint_ = make_error(ErrorCode::io_error, concatenate(address, " has not been resolved yet"));
     refresh_ = {};
-    const bool is_numeric = concatenate(endpoint) == address;
-    refresh_time_ = is_numeric ? TimePoint::max() : now + kRefreshInterval;
-    return endpoint;
+    refresh_time_ = now;
   }
   const auto take_result = [&] {
     if (!refresh_.valid() || refresh_.wait_for(Duration()) != std::future_status::ready) return;
-    endpoint_ = std::exchange(refresh_, {}).get().value_or(endpoint_);
+    Result<Endpoint> endpoint = std::exchange(refresh_, {}).get();
+    if (endpoint || !endpoint_) endpoint_ = std::move(endpoint);
   };
   take_result();
   if (refresh_.valid() || now < refresh_time_) return endpoint_;

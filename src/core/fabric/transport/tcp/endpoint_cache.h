@@ -12,15 +12,16 @@ namespace rackpool::tcp {
 // Thread-safe.
 class EndpointCache {
  public:
-  // Waits for the resolution of `address`, unless the previous call had the same one and succeeded.
-  // In that case, an old result is refreshed on another thread. It stays valid if that fails.
+  // Resolves `address` on the calling thread, which must hold no lease, and stores the result.
+  [[nodiscard]] Result<Endpoint> load_endpoint(const std::string& address);
+  // Resolves a name on another thread, and fails until one resolution of `address` has succeeded.
+  // An old result stays valid if its refresh fails.
   [[nodiscard]] Result<Endpoint> find_endpoint(const std::string& address);
 
  private:
   Mutex mutex_;
-  // Empty until a resolution has succeeded.
   std::string address_;
-  Endpoint endpoint_;
+  Result<Endpoint> endpoint_;
   TimePoint refresh_time_;
   std::shared_future<Result<Endpoint>> refresh_;
 };
