@@ -16,7 +16,8 @@ FIRST_GROUP_ID = 61000
 
 @pytest.mark.parametrize("is_link_cut", [
     pytest.param(False, id="control"),
-    pytest.param(True, id="trigger", marks=mark_known_issue("S22"))])
+    pytest.param(True, id="trigger", marks=mark_known_issue(
+        "A device beside a failed link counts towards the majority."))])
 def test_redundant_pool_survives_a_kill(machines, tmp_path, is_link_cut):
     # A group of its own identifies the packets of each device.
     for device, rack in enumerate(machines.racks):

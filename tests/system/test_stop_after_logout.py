@@ -17,7 +17,8 @@ unprivileged_rack = test_missing_pool.unprivileged_rack
 @pytest.mark.parametrize("transport", ["file", "tcp"])
 @pytest.mark.parametrize("has_logout", [
     pytest.param(False, id="control"),
-    pytest.param(True, id="trigger", marks=mark_known_issue("D7"))])
+    pytest.param(True, id="trigger", marks=mark_known_issue(
+        "The stop of a deleted pool does not check the disk space."))])
 def test_values_survive_a_stop_beside_a_full_disk(unprivileged_rack, tmp_path, transport,
                                                   has_logout):
     rack, machine = unprivileged_rack
