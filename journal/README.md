@@ -105,6 +105,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [An executor's successor accepts an overwrite of an unsealed value](bugs/successor-forgets-written-lines.md)
 - [The error of `up` about etcd quoted an unrelated log line](bugs/up-omitted-the-etcd-error.md)
 - [Waits that grow with the size of the pool](bugs/waits-that-grow-with-the-pool.md)
+- [`is_redundant` is true beside a failed link between devices, and the next failure stops the pool (open, S22)](bugs/redundant-beside-failed-link.md)
+- [A slow name lookup of a dead device fenced healthy nodes](bugs/unresolved-device-name-fences-nodes.md)
 
 ## Leases and fences
 
@@ -336,6 +338,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [With a slow disk, `up` of several devices timed out after every reboot](bugs/slow-disk-timed-out-the-start-of-devices.md)
 - [Stopping `rackpool-pool.service` while its process is dead saves no snapshot](bugs/stop-of-a-dead-pool-unit-saves-no-snapshot.md)
 - [A failed write-back left no evidence after a kill of the executor (partly open, D3)](bugs/write-error-that-no-process-saw.md)
+- [An application that saw `nodes/` without `pool.snapshot` was accepted, and its writes were not saved](bugs/partial-volume-serves-old-snapshot.md)
+- [After a logout, `down --keep-pool` beside a full disk destroys a user's pool (open, D7)](bugs/stop-after-logout-hides-full-disk.md)
 
 ## The native back end and its hosts
 

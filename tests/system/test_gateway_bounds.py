@@ -71,6 +71,7 @@ def test_largest_values_are_written_and_read(connection):
     assert b"values of the reply exceed" in connection.call("MGET", *range(65), 0).text
 
 
+@pytest.mark.exclusive
 def test_most_and_longest_keys_are_watched_read_and_erased(connection):
     keys = [b"%01024d" % index for index in range(MAX_KEY_COUNT)]
     assert connection.call("WATCH", *keys) == "OK"
@@ -82,6 +83,7 @@ def test_most_and_longest_keys_are_watched_read_and_erased(connection):
     assert connection.call("DEL", *keys) == len(present_keys)
 
 
+@pytest.mark.exclusive
 def test_watch_and_del_share_their_round_trips(create_rack):
     """With a round trip for each key, every command would exceed the connection's timeout."""
     gateway = Gateway(create_rack(), nodes=1, transport="tcp", pool_size="256MiB")
