@@ -2,6 +2,13 @@
 // fail. Each scenario also runs without its trigger.
 #include <gtest/gtest-spi.h>
 
+#ifdef __has_feature
+#if __has_feature(address_sanitizer)
+#include <sanitizer/lsan_interface.h>
+#define RACKPOOL_HAS_LEAK_SANITIZER
+#endif
+#endif
+
 #include "core/index/key_reservation.h"
 #include "core/node/access.h"
 #include "core/node/member.h"
@@ -42,6 +49,10 @@ void wait_for_join(World& world, Rack& rack, NodeId id) {
 // Calls `script` once all nodes have joined.
 void run_rack(const Configuration& configuration,
               const std::function<void(World&, Rack&)>& script) {
+#ifdef RACKPOOL_HAS_LEAK_SANITIZER
+  // A simulated node never unwinds, and these runs are not in the child processes of a campaign.
+  const __lsan::ScopedDisabler leak_check_disabler;
+#endif
   const RunResult result = run_script(configuration, nullptr, [&](World& world) {
     Rack rack(world, [](Rack&, NodeProcess&) {});
     for (std::uint32_t id = 0; id < rack.get_node_count(); ++id) {
