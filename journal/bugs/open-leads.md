@@ -92,3 +92,17 @@ A fix of V3 with a new pool format was only designed. One attempt at F7 was fenc
   `IPV6_V6ONLY`, the retry of a certificate's reload, the charge of TLS buffers and the timeout of an incomplete request changed without tests.
 - **Known issues:** the commands in the rows F5, F11, I18 and J31 were not rerun. The tests of I22, J22, J24 and J29 were not run without their triggers. That of F23 counts mapped bytes, not time;
   those of S15, S16 and J26 delay a system call with strace; those of J17, S9, F25 and F26 show the cause in the simulator, not the original load. I20 has one measurement.
+
+## From the last fixes
+
+- The second round of fixes had no independent test: takeovers and upgrades of the clock, the gateway's commit deadline, retired devices, imported
+  revocations, name lookups and partial volumes.
+- No fix was timed on a quiet machine. On a loaded one, `INCR` fell from 29 and 66 thousand a second to 22 and 35, and a put with an expiry on three TCP
+  devices rose from 1 ms to 5 ms.
+- An `EXEC` whose transfer takes over 5 s and over half of its shortest time to live gets `TRYAGAIN`.
+- A snapshot could hide a value that a conditional write renews after a stall of over 250 ms.
+- A pool in `/dev/shm` may still accept an application that sees `nodes` without the snapshot's directory.
+- Single-copy pages on a head without a tail are not evicted for values, and the load of a device's snapshot checks no memory limit.
+- At load averages above 100, idle racks replaced their etcd members again and again.
+- At such loads, `test_one_host_migrates_a_device_whose_hosts_have_all_stopped` once saw both hosts refused. The cause is unknown.
+  `test_waiting_reads_of_many_threads_block_no_other_tenant` twice missed its 30 s of preparation; alone, it takes as long as with 0.3.0.
