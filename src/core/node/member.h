@@ -23,6 +23,7 @@
 #include "core/node/index_growth.h"
 #include "core/node/recovery_job.h"
 #include "core/node/sealing_job.h"
+#include "core/node/section_byte_budget.h"
 #include "core/node/tuning.h"
 #include "core/quota/tenant_accounts.h"
 #include "core/quota/tenant_recount.h"
@@ -86,6 +87,7 @@ struct Member {
   const Layout layout;
   const DamageReporter damage;
   Membership membership;
+  SectionByteBudget section_byte_budget{layout.parameters.renew_deadline};
   SignalBoard signals;
   PoolClock clock{port, layout, runtime, signals};
   SegmentTable segments;

@@ -1,0 +1,36 @@
+// A call that sizes its transfers by the node's SectionByteBudget.
+#pragma once
+
+#include "core/membership/section_table.h"
+#include "core/node/section_byte_budget.h"
+#include "rackpool/session.h"
+
+namespace rackpool {
+
+struct Member;
+
+// Returns how many bytes the next bulk transfer of `session` may have. It makes no round trip.
+[[nodiscard]] std::size_t get_section_byte_budget(Session& session);
+
+// While it exists, the thread's sections do not wait for admission: the queue that its transfers
+// build would pause them. The constructor waits once, and only if slow sections have taken the
+// budget below its initial size. For local variables only.
+class BulkCall {
+ public:
+  explicit BulkCall(Session& session);
+  BulkCall(Member& member, SectionStack& sections);
+
+  // Excludes the time so far, such as a wait for space, from the next `record_transfer`.
+  void restart_timer() { start_time_ = runtime_.get_time(); }
+  // Adapts the budget to a transfer of `byte_count` bytes that began at the construction, the last
+  // `restart_timer` or the last call of this function.
+  void record_transfer(std::size_t byte_count);
+
+ private:
+  Runtime& runtime_;
+  SectionByteBudget& budget_;
+  const SectionStack::PacedCall call_;
+  TimePoint start_time_;
+};
+
+}  // namespace rackpool
