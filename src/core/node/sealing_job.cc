@@ -23,13 +23,14 @@ Duration compute_max_idle_timeout(const Port& port, const Layout& layout) {
 
 SealingJob::SealingJob(Port& port, const Layout& layout, Runtime& runtime,
                        const SignalBoard& signals, Heap& heap, TenantAccounts& accounts,
-                       SharedCounters& counters)
+                       PageUsage& page_usage, SharedCounters& counters)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
       signals_(signals),
       heap_(heap),
       accounts_(accounts),
+      page_usage_(page_usage),
       counters_(counters),
       max_idle_timeout_(compute_max_idle_timeout(port, layout)),
       worker_(runtime) {}
@@ -61,6 +62,7 @@ void SealingJob::seal_heap(bool closes_all) {
   counters_.freed_block_count.fetch_add(result.discarded_count, std::memory_order_relaxed);
   on_segments_due_(result.due);
   accounts_.flush_accounts();
+  page_usage_.flush_hits();
 }
 
 Duration SealingJob::run_step() {
@@ -71,7 +73,8 @@ Duration SealingJob::run_step() {
   const Duration closing_delay = append_time_
                                      ? std::min(*append_time_ + get_idle_timeout() - now, max_delay)
                                      : Worker::kUntilWoken;
-  if (!heap_.needs_sealing() && !accounts_.needs_flush() && closing_delay > Duration::zero()) {
+  if (!heap_.needs_sealing() && !accounts_.needs_flush() && !page_usage_.has_pending_hits() &&
+      closing_delay > Duration::zero()) {
     next_time_.reset();
     return closing_delay;
   }

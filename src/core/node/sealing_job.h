@@ -1,5 +1,5 @@
-// The thread that takes saved objects out of the node's fault box, and reports its garbage and its
-// tenants' usage. It sleeps while the node neither writes nor unlinks.
+// The thread that takes saved objects out of the node's fault box, and reports its garbage, its
+// tenants' usage and its deferred page hits. It sleeps while the node has none of these.
 #pragma once
 
 #include "core/base/worker.h"
@@ -7,17 +7,18 @@
 #include "core/membership/signal_board.h"
 #include "core/node/shared_counters.h"
 #include "core/quota/tenant_accounts.h"
+#include "core/reclamation/page_usage.h"
 
 namespace rackpool {
 
 class SealingJob {
  public:
   SealingJob(Port& port, const Layout& layout, Runtime& runtime, const SignalBoard& signals,
-             Heap& heap, TenantAccounts& accounts, SharedCounters& counters);
+             Heap& heap, TenantAccounts& accounts, PageUsage& page_usage, SharedCounters& counters);
 
   void start(DueSegmentHandler on_segments_due);
   void stop() { worker_.stop(); }
-  // Thread-safe. The heap needs sealing, or the accounts a flush.
+  // Thread-safe. The heap needs sealing, or the accounts or the page hits a flush.
   void wake() { worker_.wake(); }
   // Thread-safe. Seals without waiting for the end of the interval, which reports the garbage.
   void request_sealing();
@@ -37,6 +38,7 @@ class SealingJob {
   const SignalBoard& signals_;
   Heap& heap_;
   TenantAccounts& accounts_;
+  PageUsage& page_usage_;
   SharedCounters& counters_;
   const Duration max_idle_timeout_;
   DueSegmentHandler on_segments_due_;

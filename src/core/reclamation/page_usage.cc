@@ -28,14 +28,15 @@ std::uint64_t decode_retention(std::uint64_t word) {
 }  // namespace
 
 PageUsage::PageUsage(Port& port, const Layout& layout, Runtime& runtime,
-                     const SectionTable& sections)
+                     const SectionTable& sections, std::function<void()> request_flush)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
       sections_(sections),
       timeline_(layout.parameters.tick_interval),
       refresh_interval_epochs_(layout.parameters.renew_deadline / layout.parameters.tick_interval),
-      correlation_epochs_(std::max<std::uint64_t>(refresh_interval_epochs_ / 10, 2)) {}
+      correlation_epochs_(std::max<std::uint64_t>(refresh_interval_epochs_ / 10, 2)),
+      request_flush_(std::move(request_flush)) {}
 
 template <typename Update>
 void PageUsage::update_word(PoolOffset offset, std::uint64_t word, Update update) {
@@ -133,7 +134,40 @@ void PageUsage::report_hits(std::span<const SegmentId> segments) {
     last_report.store(report, std::memory_order_relaxed);
     due_segments.push_back(segment);
   }
-  update_words(due_segments, 0, [&](std::uint64_t word) {
+  if (due_segments.empty()) return;
+  if (!port_.has_network_latency() || !try_defer_hits(due_segments, epoch))
+    store_hits(due_segments, epoch);
+}
+
+bool PageUsage::try_defer_hits(std::span<const SegmentId> segments, std::uint64_t epoch) {
+  constexpr std::size_t kMaxPendingHitCount = 4096;
+  std::unique_lock lock(pending_mutex_);
+  if (pending_hits_.size() + segments.size() > kMaxPendingHitCount) return false;
+  const bool is_first = pending_hits_.empty();
+  if (is_first) pending_epoch_ = epoch;
+  pending_hits_.insert(pending_hits_.end(), segments.begin(), segments.end());
+  lock.unlock();
+  if (is_first) request_flush_();
+  return true;
+}
+
+bool PageUsage::has_pending_hits() const {
+  const std::scoped_lock lock(pending_mutex_);
+  return !pending_hits_.empty();
+}
+
+void PageUsage::flush_hits() {
+  std::unique_lock lock(pending_mutex_);
+  std::vector<SegmentId> segments = std::exchange(pending_hits_, {});
+  const std::uint64_t epoch = pending_epoch_;
+  lock.unlock();
+  std::ranges::sort(segments);
+  segments.erase(std::ranges::unique(segments).begin(), segments.end());
+  store_hits(segments, epoch);
+}
+
+void PageUsage::store_hits(std::span<const SegmentId> segments, std::uint64_t epoch) {
+  update_words(segments, 0, [&](std::uint64_t word) {
     const std::uint64_t interval =
         (word & kReusedBit) != 0 ? refresh_interval_epochs_ : correlation_epochs_;
     return epoch < get_use_epoch(word) + interval ? word : (word & kMarkedBit) | kReusedBit | epoch;

@@ -10,6 +10,8 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -23,15 +25,20 @@ namespace rackpool {
 // Thread-safe.
 class PageUsage {
  public:
-  PageUsage(Port& port, const Layout& layout, Runtime& runtime, const SectionTable& sections);
+  // `request_flush` must lead to a call of `flush_hits` on another thread.
+  PageUsage(Port& port, const Layout& layout, Runtime& runtime, const SectionTable& sections,
+            std::function<void()> request_flush);
 
   // This node has claimed `segment` for pages and has not stored into it yet. The pool has about
   // `page_segment_count` others.
   void initialize_segment(SegmentId segment, std::uint64_t page_segment_count);
   // A page with this key hash is about to be published in `block`.
   void report_insert(PoolRange block, std::uint64_t key_hash);
-  // Loads each usage word at most once per correlation period, and changes it less often.
+  // Loads each usage word at most once per correlation period, and changes it less often. Over a
+  // network, it leaves those round trips to `flush_hits`.
   void report_hits(std::span<const SegmentId> segments);
+  [[nodiscard]] bool has_pending_hits() const;
+  void flush_hits();
   // A lossy set of the positions at which a reader may continue its first pass over loaded bytes.
   void record_first_pass(std::uint64_t position_hash);
   // Removes the position, and returns whether it was in the set.
@@ -52,6 +59,9 @@ class PageUsage {
   [[nodiscard]] std::uint64_t get_epoch() const;
   // Returns the epoch in a word of last use, or 0 if that lies in the future.
   [[nodiscard]] std::uint64_t get_use_epoch(std::uint64_t word) const;
+  // Returns false, and changes nothing, if too many hits are pending.
+  [[nodiscard]] bool try_defer_hits(std::span<const SegmentId> segments, std::uint64_t epoch);
+  void store_hits(std::span<const SegmentId> segments, std::uint64_t epoch);
   // Returns whether the load history records the page in `block`.
   [[nodiscard]] bool is_history_sample(PoolRange block) const;
   // Returns whether the page was last loaded so recently that a cache which evicted its oldest
@@ -82,6 +92,13 @@ class PageUsage {
   // Lossy: a segment id under the epoch of its last report.
   std::array<std::atomic<std::uint64_t>, 1024> reports_{};
   std::array<std::atomic<std::uint64_t>, 256> first_passes_{};
+
+  const std::function<void()> request_flush_;
+  // No round trip is made under it.
+  mutable std::mutex pending_mutex_;
+  std::vector<SegmentId> pending_hits_;
+  // Of the first of `pending_hits_`, so that a late flush does not turn a first read into a reuse.
+  std::uint64_t pending_epoch_ = 0;
 };
 
 }  // namespace rackpool
