@@ -11,7 +11,7 @@ reproductions showed that such a pool served only until its first failover, rest
 |---|---|
 | Read the cgroup's files at each claim | Rejected. It is exact, but reads `memory.stat` under the replica's mutex, which leases need |
 | Count only the device's own allocations | Rejected. Devices, etcd and nodes share a cgroup under `up` |
-| **A thread measures every 50 ms, and a claim charges an atomic budget** | Chosen. A refusal makes no system call |
+| **A thread measures every 50 ms, and a claim charges an atomic budget** | Chosen. A refusal reads no file |
 
 Between two measurements, each of N devices may take 1/N of what was available, since all may share a machine. Segments leave a headroom of 64 MiB
 and 1/128 of the limit, for heaps, sockets and page tables. Tails leave half of that, and a restore none, so that processes which have grown since do not
@@ -26,7 +26,8 @@ A head could give a value the memory of a page's second copy. That was rejected,
 recognises a refusal by the result of its compare-exchange, which is its own operand, so the protocol is unchanged. It then skips that shard's other segments.
 
 Without a reserve, a pool whose segments all hold some garbage could never be compacted. Claims of writers therefore leave one segment's memory. That
-also applies to a free segment that still has its memory, or writers would take what each cleaning frees.
+also applies to a free segment that still has its memory, or writers would take what each cleaning frees. The budget alone
+[cannot guarantee that reserve](../bugs/writers-took-the-cleaning-reserve.md), so a claim also checks the file system, and cleaners may use half of the headroom.
 
 ## Not built
 

@@ -1,9 +1,12 @@
 """Allocations under a cgroup's memory limit, which the OOM killer would otherwise enforce."""
 
+import time
+
 import pytest
 
-from device_fixtures import start_devices, wait_for_repair
+from device_fixtures import needs_library, start_devices, wait_for_repair
 from rack_driver import EXIT_FULL, wait_until
+from test_device_memory import open_application, put_sparse_values
 from test_layer_mounts import MOCK_CGROUP_SOURCE, preload_library
 
 LIMIT_MIB = 600
@@ -48,3 +51,15 @@ def test_devices_refuse_writes_at_the_limit_of_their_cgroup(set_usage, make_rack
     assert rack.get_value("key") == b"value"
     set_usage(0)
     wait_until(lambda: put_large_value("last") == 0)
+
+
+@needs_library
+def test_cleaners_reclaim_garbage_after_other_processes_took_their_reserve(set_usage, make_rack):
+    rack = start_devices(make_rack, 3, segment_size="2MiB")
+    wait_for_repair(rack, 3)
+    with open_application(rack) as application:
+        put_sparse_values(application, range(40))
+        # That is 9 MiB into the headroom. The devices measure it every 50 ms.
+        set_usage(LIMIT_MIB - 60)
+        time.sleep(0.5)
+        put_sparse_values(application, range(40, 45))

@@ -14,6 +14,7 @@ from expected_failures import expect_promise, mark_known_issue
 from rack_application import Application
 from rack_driver import BUILD_DIRECTORY, EXIT_FULL, needs_root, wait_until
 from test_device_pages import push_files
+from test_layer_mounts import preload_library
 
 create_registry = container_fixtures.create_registry
 
@@ -21,6 +22,21 @@ pytestmark = [needs_root, pytest.mark.deadline, pytest.mark.cores(2)]
 
 DEVICE_COUNT = 3
 VALUE = "x" * 100_000
+# The thread of a device that measures the available memory waits while $PAUSE_PATH exists.
+PAUSED_MEASUREMENT_SOURCE = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+FILE* fopen64(const char* path, const char* mode) {
+  char thread_name[16];
+  prctl(PR_GET_NAME, thread_name);
+  while (strstr(thread_name, "memory-budget") && access(getenv("PAUSE_PATH"), F_OK) == 0)
+    usleep(10000);
+  return fopen(path, mode);
+}
+"""
 
 
 def measure_used_bytes(rack):
@@ -49,6 +65,13 @@ def open_application(rack):
         yield application
 
 
+def put_sparse_values(application, indexes):
+    """A quarter of each segment stays linked, so none is cleaned without a demand."""
+    for index in indexes:
+        key = f"key{index}" if index % 4 == 0 else "overwritten"
+        assert application.call("put", key, VALUE) == "ok"
+
+
 @needs_library
 def test_values_evict_the_pages_that_hold_their_memory(make_rack):
     rack = start_limited_devices(make_rack, 24)
@@ -62,13 +85,27 @@ def test_values_evict_the_pages_that_hold_their_memory(make_rack):
 def test_overwrites_reuse_the_memory_of_garbage_until_values_fill_it(make_rack):
     rack = start_limited_devices(make_rack, 24)
     with open_application(rack) as application:
-        # A quarter of each segment stays linked, so none is cleaned without a demand.
-        for index in range(400):
-            key = f"key{index}" if index % 4 == 0 else "overwritten"
-            assert application.call("put", key, VALUE) == "ok"
+        put_sparse_values(application, range(400))
         assert "full" in (application.call("put", f"more{index}", VALUE) for index in range(400))
     rack.expect_error(EXIT_FULL, "too little free memory", "put", "large", input=bytes(1 << 20))
     assert rack.get_value("key0") == VALUE.encode()
+
+
+@needs_library
+def test_outdated_measurements_do_not_let_writers_take_the_reserve_of_cleaners(
+        make_rack, tmp_path, monkeypatch):
+    pause_path = tmp_path / "pause"
+    monkeypatch.setenv("PAUSE_PATH", str(pause_path))
+    preload_library(PAUSED_MEASUREMENT_SOURCE, tmp_path, monkeypatch)
+    rack = start_limited_devices(make_rack, 9)
+    with open_application(rack) as application:
+        # Each device budgets the memory of all four segments until its next measurement.
+        time.sleep(0.5)
+        pause_path.touch()
+        # A segment holds 20 values, so the last of these needs a fourth segment.
+        put_sparse_values(application, range(61))
+        pause_path.unlink()
+        put_sparse_values(application, range(61, 100))
 
 
 @needs_library

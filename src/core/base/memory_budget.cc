@@ -26,8 +26,10 @@ MemoryBudget::MemoryBudget(std::filesystem::path directory, std::uint32_t proces
 }
 
 bool MemoryBudget::try_charge(std::uint64_t bytes, std::uint64_t reserved_bytes) {
+  const std::atomic<std::uint64_t>& limit =
+      reserved_bytes != 0 ? max_charged_bytes_ : max_reserve_charged_bytes_;
   std::uint64_t charged_bytes = charged_bytes_.load();
-  while (charged_bytes + bytes + reserved_bytes <= max_charged_bytes_.load()) {
+  while (charged_bytes + bytes + reserved_bytes <= limit.load()) {
     if (charged_bytes_.compare_exchange_weak(charged_bytes, charged_bytes + bytes)) return true;
   }
   return false;
@@ -49,10 +51,16 @@ std::uint64_t MemoryBudget::read_available_bytes(MemoryHeadroom headroom) const 
 void MemoryBudget::update_limit() {
   // The measurement may miss later charges.
   const std::uint64_t charged_bytes = charged_bytes_.load();
+  const std::uint64_t file_system_bytes = read_file_system_bytes();
+  const auto compute_limit = [&](std::uint64_t memory_bytes) {
+    const std::uint64_t share_bytes = std::max(memory_bytes / process_count_, min_share_bytes_);
+    return charged_bytes + std::min({memory_bytes, share_bytes, file_system_bytes});
+  };
   const std::uint64_t memory_bytes = read_available_memory_bytes(MemoryHeadroom::full);
-  const std::uint64_t share_bytes = std::max(memory_bytes / process_count_, min_share_bytes_);
-  max_charged_bytes_.store(charged_bytes +
-                           std::min({memory_bytes, share_bytes, read_file_system_bytes()}));
+  max_charged_bytes_.store(compute_limit(memory_bytes));
+  max_reserve_charged_bytes_.store(compute_limit(
+      memory_bytes >= min_share_bytes_ ? memory_bytes
+                                       : read_available_memory_bytes(MemoryHeadroom::half)));
 }
 
 }  // namespace rackpool

@@ -17,8 +17,12 @@ class MemoryBudget {
   MemoryBudget(std::filesystem::path directory, std::uint32_t process_count,
                std::uint64_t min_share_bytes);
 
-  // Charges `bytes`, unless less than `reserved_bytes` would remain.
+  // Charges `bytes`, unless less than `reserved_bytes` would remain. A charge without
+  // `reserved_bytes` spends that reserve. It may also use half of the headroom, because other
+  // processes may have taken the reserve between two measurements.
   [[nodiscard]] bool try_charge(std::uint64_t bytes, std::uint64_t reserved_bytes);
+  // Makes one system call. Unlike the budget, it includes the latest allocations of all processes.
+  [[nodiscard]] std::uint64_t read_file_system_bytes() const;
   // Measures the memory that the directory's files can still get.
   [[nodiscard]] std::uint64_t read_available_bytes(MemoryHeadroom headroom) const;
 
@@ -27,15 +31,16 @@ class MemoryBudget {
   [[nodiscard]] std::uint64_t get_shortage_count() const { return shortage_count_.load(); }
 
  private:
-  [[nodiscard]] std::uint64_t read_file_system_bytes() const;
   void update_limit();
 
   const std::filesystem::path directory_;
   const std::uint32_t process_count_;
   const std::uint64_t min_share_bytes_;
-  // The sum of all charges so far, and the value that it may reach before the next measurement.
+  // The sum of all charges so far, and the values that it may reach before the next measurement
+  // with a charge that leaves a reserve, and with one that spends it.
   std::atomic<std::uint64_t> charged_bytes_{0};
   std::atomic<std::uint64_t> max_charged_bytes_{0};
+  std::atomic<std::uint64_t> max_reserve_charged_bytes_{0};
   std::atomic<std::uint64_t> shortage_count_{0};
   Worker worker_{get_system_runtime()};
 };

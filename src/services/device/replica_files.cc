@@ -144,9 +144,18 @@ class MappedReplica final : public shard::ReplicaMemory {
 
   bool allocate_range(PoolRange range, std::uint64_t reserved_bytes) override {
     const std::uint64_t begin = kPageBytes + to_integer(range.offset);
-    const bool is_allocated =
-        budget_->try_charge(range.size, reserved_bytes) &&
-        (range.size == 0 || allocate_file_range(file_.get(), begin, begin + range.size));
+    // Devices that share a file system each budget all of its free space. Of two that allocate
+    // concurrently, at least one sees both allocations in its second check.
+    const auto leaves_reserve = [&](std::uint64_t bytes) {
+      return reserved_bytes == 0 || budget_->read_file_system_bytes() >= bytes + reserved_bytes;
+    };
+    bool is_allocated =
+        leaves_reserve(range.size) && budget_->try_charge(range.size, reserved_bytes);
+    if (is_allocated && range.size != 0) {
+      is_allocated =
+          allocate_file_range(file_.get(), begin, begin + range.size) && leaves_reserve(0);
+      if (!is_allocated) release_range(range);
+    }
     if (!is_allocated) budget_->report_shortage();
     return is_allocated;
   }

@@ -87,7 +87,7 @@ bool SegmentMemory::prepare_store(PoolOffset offset) {
     release_segment(*segment);
     return false;
   }
-  if (allocate_segment(*segment)) return true;
+  if (allocate_segment(*segment, map_.geometry.get_segment_bytes())) return true;
   // A page segment that was claimed while the head omitted lines. For others, as after a stray
   // store into a permission word, the page fault allocates the memory.
   if ((load_permission(device_, *segment).label & map_.marks.page_label) != 0) return false;
