@@ -22,6 +22,7 @@ Each device overwrites one unused byte of its map file every 400 ms, with the fl
 | Measure with the clock | After a pause of all devices, each would look failed until its next probe. The monitor counts timer steps |
 
 An excluded device still counts towards the majority, and keeps its etcd member. So three devices survive a failed disk and then a kill.
+A device that is excluded [because of a failed link](../bugs/redundant-beside-failed-link.md) does not count.
 
 ## etcd
 

@@ -95,6 +95,22 @@ TEST_P(DeviceHealthTest, EmptyStoreIsSeededWithoutAnExcludedDevice) {
   EXPECT_LT(rack.run_until([&] { return count_replicas(0) != 0 && rack.is_redundant(); }), 6s);
 }
 
+TEST_P(DeviceHealthTest, ExcludedDeviceDoesNotVoteUntilItsLinkIsRepaired) {
+  const auto list_voters = [&] {
+    return list_voting_devices(rack.query_devices(), rack.get_stored_map());
+  };
+  ASSERT_EQ(list_voters().size(), GetParam());
+  rack.cut_links.emplace(1, 2);
+  ASSERT_LT(rack.run_until(
+                [&] { return count_replicas(1) * count_replicas(2) == 0 && rack.is_redundant(); }),
+            6s);
+  const std::uint32_t excluded_id = count_replicas(1) == 0 ? 1 : 2;
+  EXPECT_EQ(rack.run_until([&] { return list_voters().contains(excluded_id); }, 10s), kNever);
+  EXPECT_EQ(list_voters().size(), GetParam() - 1);
+  rack.heal_links();
+  EXPECT_LT(rack.run_until([&] { return list_voters().size() == GetParam(); }), 1s);
+}
+
 TEST(FailedLinkTest, ShardServesWithoutTheLinkToItsIncompleteTail) {
   spdlog::set_level(spdlog::level::off);
   for (unsigned seed = 0; seed < 40; ++seed) {

@@ -290,18 +290,23 @@ class VirtualRack {
     return is_available_ && map.version != 0 && map.is_redundant();
   }
 
+  [[nodiscard]] ControlResponses query_devices() {
+    ControlResponses responses(processes.size());
+    for (std::uint32_t id = 0; id < processes.size(); ++id) {
+      if (!is_running(id)) continue;
+      const ShardMap* const map = processes[id]->get_adopted_map();
+      responses[id] = {processes[id]->make_report(),
+                       map != nullptr ? std::optional(*map) : std::nullopt};
+    }
+    return responses;
+  }
+
   // As `rackpool status` does it, so it takes time.
   [[nodiscard]] bool confirm_redundancy() {
     RedundancyCheck check;
     for (Duration time{}; time < std::chrono::seconds(1); time += kStep) {
-      ControlResponses responses(processes.size());
-      for (std::uint32_t id = 0; id < processes.size(); ++id) {
-        if (!is_running(id)) continue;
-        const ShardMap* const map = processes[id]->get_adopted_map();
-        responses[id] = {processes[id]->make_report(),
-                         map != nullptr ? std::optional(*map) : std::nullopt};
-      }
-      if (const std::optional<bool> is_redundant = check.add_round(responses)) return *is_redundant;
+      if (const std::optional<bool> is_redundant = check.add_round(query_devices()))
+        return *is_redundant;
       run_step();
     }
     return false;

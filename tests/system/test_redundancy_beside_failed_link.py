@@ -6,7 +6,7 @@ import pytest
 
 from device_fixtures import get_status, inject_device_fault
 from device_machines import create_machines  # noqa: F401
-from expected_failures import PromiseViolation, expect_promise, is_true_within
+from expected_failures import expect_promise, is_true_within
 from rack_driver import RACKPOOL, needs_root, wait_until
 from test_disk_failures import run_shell
 
@@ -14,12 +14,7 @@ pytestmark = needs_root
 FIRST_GROUP_ID = 61000
 
 
-@pytest.mark.parametrize("is_link_cut", [
-    pytest.param(False, id="control"),
-    # The bug does not show in every run.
-    pytest.param(True, id="trigger", marks=pytest.mark.xfail(
-        raises=PromiseViolation, strict=False,
-        reason="A device beside a failed link counts towards the majority."))])
+@pytest.mark.parametrize("is_link_cut", [False, True], ids=["control", "trigger"])
 def test_redundant_pool_survives_a_kill(machines, tmp_path, is_link_cut):
     # A group of its own identifies the packets of each device.
     for device, rack in enumerate(machines.racks):

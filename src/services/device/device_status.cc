@@ -95,18 +95,13 @@ std::optional<std::set<std::uint32_t>> list_etcd_voters(const ControlResponses& 
   return voter_ids;
 }
 
-// A device counts towards the majority even if its disk has failed.
-bool is_voting(const std::optional<ControlResponse>& response, const ShardMap& map) {
-  return response && response->report.has_adopted_map && !response->report.is_isolated &&
-         map.get_device_state(response->report.device) != DeviceState::drained;
-}
-
 // With a fourth voter, or one on a drained device, a removal is still to come.
 bool is_etcd_redundant(const std::set<std::uint32_t>& voter_ids, const ControlResponses& responses,
                        const ShardMap& map) {
+  const std::set<std::uint32_t> voting_ids = list_voting_devices(responses, map);
   return voter_ids.size() == kEtcdMemberCount &&
          std::ranges::all_of(voter_ids, [&](std::uint32_t id) {
-           if (id >= responses.size() || !is_voting(responses[id], map)) return false;
+           if (!voting_ids.contains(id)) return false;
            const DeviceReport& report = get_checked(responses[id]).report;
            return report.is_etcd_member_current && !report.is_etcd_disk_full;
          });
@@ -115,16 +110,14 @@ bool is_etcd_redundant(const std::set<std::uint32_t>& voter_ids, const ControlRe
 // Each surviving copy's device stores the map of a failover in etcd, and then on its disk.
 bool can_survivors_store_maps(const ControlResponses& responses, const ShardMap& map) {
   const std::vector<std::size_t> member_counts = count_members(map);
-  std::uint32_t voter_count = 0;
   for (std::uint32_t id = 0; id < map.device_count; ++id) {
     const std::optional<ControlResponse>& response = responses[id];
-    voter_count += is_voting(response, map);
     if (member_counts[id] != 0 && !(response && response->report.store_digest != 0 &&
                                     response->report.disk_state == DiskState::healthy)) {
       return false;
     }
   }
-  return voter_count >= kMinReplicatedDeviceCount;
+  return list_voting_devices(responses, map).size() >= kMinReplicatedDeviceCount;
 }
 
 }  // namespace

@@ -5,6 +5,15 @@
 #include "services/device/failure_detector.h"
 
 namespace rackpool::device {
+namespace {
+
+bool reports_silence(const DeviceReport& observer, const DeviceReport& peer) {
+  const std::size_t index = to_integer(peer.device);
+  return index >= observer.silence_ms.size() ||
+         std::chrono::milliseconds(observer.silence_ms[index]) >= kFailureTimeout;
+}
+
+}  // namespace
 
 const ShardMap* find_newest_map(const ControlResponses& responses) {
   const ShardMap* newest_map = nullptr;
@@ -28,6 +37,29 @@ bool is_pool_available(const ControlResponses& responses, const ShardMap& map) {
     return is_member_running(responses, chain.head) &&
            (!chain.tail.exists() || is_member_running(responses, chain.tail));
   });
+}
+
+std::set<std::uint32_t> list_voting_devices(const ControlResponses& responses,
+                                            const ShardMap& map) {
+  const std::vector<std::size_t> member_counts = count_members(map);
+  std::vector<const DeviceReport*> reports;
+  for (const std::optional<ControlResponse>& response : responses) {
+    if (response && to_integer(response->report.device) < map.device_count &&
+        response->report.has_adopted_map && !response->report.is_isolated &&
+        map.get_device_state(response->report.device) != DeviceState::drained) {
+      reports.push_back(&response->report);
+    }
+  }
+  std::set<std::uint32_t> device_ids;
+  for (const DeviceReport* const report : reports) {
+    const auto has_failed_link = [&](const DeviceReport* peer) {
+      return reports_silence(*report, *peer) || reports_silence(*peer, *report);
+    };
+    const std::uint32_t id = to_integer(report->device);
+    if (member_counts[id] != 0 || std::ranges::none_of(reports, has_failed_link))
+      device_ids.insert(id);
+  }
+  return device_ids;
 }
 
 std::optional<bool> RedundancyCheck::add_round(const ControlResponses& responses) {

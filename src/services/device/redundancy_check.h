@@ -23,6 +23,11 @@ using ControlResponses = std::vector<std::optional<ControlResponse>>;
 [[nodiscard]] bool is_member_running(const ControlResponses& responses, const ChainMember& member);
 // Whether every shard has a head, and all its members run.
 [[nodiscard]] bool is_pool_available(const ControlResponses& responses, const ShardMap& map);
+// Returns the ids of the devices that would count towards the majority of a failover, even if their
+// disks have failed. A device without replicas does not count beside a failed link, since the
+// failover would exclude it. RedundancyCheck covers the links between devices with replicas.
+[[nodiscard]] std::set<std::uint32_t> list_voting_devices(const ControlResponses& responses,
+                                                          const ShardMap& map);
 
 class RedundancyCheck {
  public:
