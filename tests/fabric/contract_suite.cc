@@ -106,6 +106,27 @@ CONTRACT_TEST(CommitStoresItsLinesAndExecutesItsOperations) {
   EXPECT_TRUE(reader.load_fresh_bytes(offset + 1024, large.size()) == large);
 }
 
+CONTRACT_TEST(RangesAndWordsAreLoadedTogether) {
+  TestPort port(fabric, runtime, 0);
+  TestPort reader(fabric, runtime, 1);
+  const PoolOffset offset = port.claim_segment(0);
+  const ByteVector lines = make_pattern(1, 2048);
+  WordOperation addition{Kind::fetch_add, kControl + 8, 7};
+  port->commit({{LineWrite{offset + 1024, lines}}}, {&addition, 1});
+  const PoolOffset permission_offset = kGeometry.get_permission_offset(SegmentId{0});
+  std::array<WordOperation, 2> loads{{{Kind::load, permission_offset}, {Kind::load, kControl + 8}}};
+  ByteVector output(lines.size());
+  reader->load_ranges_and_words({{LineRead{offset + 1024, output}}}, loads);
+  EXPECT_TRUE(output == lines);
+  EXPECT_EQ(loads[0].result, port.load_word(permission_offset));
+  EXPECT_EQ(loads[1].result, 7U);
+
+  reader.detach();
+  reader->load_ranges_and_words({{LineRead{offset + 1024, output}}}, loads);
+  EXPECT_TRUE(output == ByteVector(lines.size(), std::byte{0xff}));
+  EXPECT_EQ(loads[1].result, kAllOnes);
+}
+
 CONTRACT_TEST(CommitKeepsItsChains) {
   TestPort port(fabric, runtime, 0);
   const PoolOffset offset = port.claim_segment(0);

@@ -59,6 +59,12 @@ class Link {
   virtual void stream_lines(std::span<const LineRead> reads, const ReadObserver& /*observer*/) {
     read_lines(reads);
   }
+  // See Port::load_ranges_and_words.
+  virtual void read_lines_and_words(std::span<const LineRead> reads,
+                                    std::span<WordOperation> loads) {
+    execute_by_shard(loads);
+    read_lines(reads);
+  }
   virtual void write_lines(std::span<const LineWrite> writes) = 0;
   // See Port for these two. A link that overrides the first to take one round trip overrides both.
   virtual void commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) {

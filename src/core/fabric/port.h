@@ -117,6 +117,12 @@ class Port {
   void load_words(PoolOffset offset, std::span<std::uint64_t> words);
   // As `load_words`, for several ranges of whole lines.
   virtual void load_word_ranges(std::span<const LineRead> reads) { link_->read_lines(reads); }
+  // Performs `load_word_ranges` and `execute_by_shard`, in no particular order with each other.
+  // `loads` change nothing. Over TCP, both take one round trip.
+  virtual void load_ranges_and_words(std::span<const LineRead> reads,
+                                     std::span<WordOperation> loads) {
+    link_->read_lines_and_words(reads, loads);
+  }
   // Loads the 8 words of each of the `lines` into `words`, in no particular order.
   virtual void load_word_lines(std::span<const PoolOffset> lines,
                                std::span<std::uint64_t> words) = 0;

@@ -37,6 +37,12 @@ class ShardedPool::CheckedLink final : public Link {
         check_word(read.offset + done, words.read_value<std::uint64_t>(), position);
     }
   }
+  void read_lines_and_words(std::span<const LineRead> reads,
+                            std::span<WordOperation> loads) override {
+    const std::size_t position = pool_.checker_.get_position();
+    link_->read_lines_and_words(reads, loads);
+    check_results(loads, position, /*is_ordered=*/false);
+  }
 
   [[nodiscard]] Incarnation get_incarnation() const override { return link_->get_incarnation(); }
   void wait_for_shards() override { link_->wait_for_shards(); }

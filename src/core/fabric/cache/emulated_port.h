@@ -44,6 +44,11 @@ class EmulatedPort final : public Port {
   void commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) override;
   [[nodiscard]] std::uint64_t load_word(PoolOffset offset) override;
   void load_word_ranges(std::span<const LineRead> reads) override;
+  void load_ranges_and_words(std::span<const LineRead> reads,
+                             std::span<WordOperation> loads) override {
+    const MappingAccessScope scope(get_link());
+    metered_link_.read_lines_and_words(reads, loads);
+  }
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override;
   std::array<std::uint64_t, kWordsPerLine> load_line_after_lines(std::span<const PoolOffset> lines,
                                                                  std::span<std::uint64_t> words,

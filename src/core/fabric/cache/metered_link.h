@@ -31,6 +31,10 @@ class MeteredLink {
     round_trip_count_.fetch_add(1, std::memory_order_relaxed);
     link_.stream_lines(reads, observer);
   }
+  void read_lines_and_words(std::span<const LineRead> reads, std::span<WordOperation> loads) {
+    round_trip_count_.fetch_add(1, std::memory_order_relaxed);
+    link_.read_lines_and_words(reads, loads);
+  }
   void write_lines(std::span<const LineWrite> writes) {
     count_round_trip(flushed_line_count_, count_lines(writes));
     link_.write_lines(writes);

@@ -180,7 +180,8 @@ void ShardedLink::wait_for_shards() {
 }
 
 template <typename Transfer>
-void ShardedLink::transfer_lines(std::span<const Transfer> transfers) {
+void ShardedLink::transfer_lines(std::span<const Transfer> transfers,
+                                 std::span<WordOperation> loads) {
   constexpr bool kIsRead = std::is_same_v<Transfer, LineRead>;
   // Of the first of `transfers`.
   std::size_t sent_bytes = 0;
@@ -214,6 +215,15 @@ void ShardedLink::transfer_lines(std::span<const Transfer> transfers) {
       sent_bytes = part.size() == rest.size() ? 0 : sent_bytes + part.size();
       if (part.size() == rest.size()) transfers = transfers.subspan(1);
     }
+    for (WordOperation& load : std::exchange(loads, {})) {
+      RACKPOOL_ASSERT(load.kind == WordOperation::Kind::load);
+      const ShardId shard = map_.find_extent(load.offset).shard;
+      ShardRequest* request = batch.find_latest_request(shard);
+      if (request == nullptr || request->header.type != RequestType::load_words)
+        request = &batch.add_request(RequestType::load_words, shard);
+      request->add_entry(load.offset);
+      request->outputs.push_back(get_writable_bytes(load.result));
+    }
     send_batch(batch, long_range_bytes >= kMinPageLaneBytes ? Lane::pages : Lane::words);
   }
 }
@@ -222,6 +232,16 @@ void ShardedLink::read_lines(std::span<const LineRead> reads) {
   transfer_lines(reads);
   if (!get_loss_flag()->load()) return;
   for (const LineRead& read : reads) std::ranges::fill(read.bytes, std::byte{0xff});
+}
+
+void ShardedLink::read_lines_and_words(std::span<const LineRead> reads,
+                                       std::span<WordOperation> loads) {
+  if (reads.empty() || loads.size() > kMaxEntryCount)
+    return Link::read_lines_and_words(reads, loads);
+  transfer_lines(reads, loads);
+  if (!get_loss_flag()->load()) return;
+  for (const LineRead& read : reads) std::ranges::fill(read.bytes, std::byte{0xff});
+  for (WordOperation& load : loads) load.result = kAllOnes;
 }
 
 void ShardedLink::write_lines(std::span<const LineWrite> writes) { transfer_lines(writes); }

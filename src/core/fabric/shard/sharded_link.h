@@ -30,6 +30,8 @@ class ShardedLink : public Link {
   }
   void wait_for_shards() override;
   void read_lines(std::span<const LineRead> reads) override;
+  void read_lines_and_words(std::span<const LineRead> reads,
+                            std::span<WordOperation> loads) override;
   void write_lines(std::span<const LineWrite> writes) override;
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override { client_.close(); }
@@ -63,8 +65,9 @@ class ShardedLink : public Link {
   // With `is_ordered`, each run of operations on one shard completes before the next is sent.
   // Without, only the root's runs do.
   void execute_operations(std::span<WordOperation> operations, bool is_ordered);
+  // The first batch also has `loads`, at most kMaxEntryCount, in one request for each shard.
   template <typename Transfer>
-  void transfer_lines(std::span<const Transfer> transfers);
+  void transfer_lines(std::span<const Transfer> transfers, std::span<WordOperation> loads = {});
   // `victims` are `revoking` in the root.
   [[nodiscard]] Status finish_revocations(std::span<const Incarnation> victims);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/base/errors.h"
 #include "core/fabric/transport/tcp/frame_pipeline.h"
 #include "core/fabric/transport/tcp/openssl_scope.h"
 
@@ -220,6 +221,22 @@ void TcpLink::stream_lines(std::span<const LineRead> reads, const ReadObserver& 
     return;
   }
   for (const LineRead& read : reads) std::ranges::fill(read.bytes, std::byte{0xff});
+}
+
+// The pool process reads the ranges of a connection in order, so each word is read with its line.
+void TcpLink::read_lines_and_words(std::span<const LineRead> reads,
+                                   std::span<WordOperation> loads) {
+  ArenaVector<std::array<std::uint64_t, kWordsPerLine>> lines(loads.size());
+  ArenaVector<LineRead> all_reads;
+  all_reads.assign(reads.begin(), reads.end());
+  for (std::size_t index = 0; index < loads.size(); ++index) {
+    RACKPOOL_ASSERT(loads[index].kind == WordOperation::Kind::load);
+    all_reads.push_back({PoolOffset{to_integer(loads[index].offset) / kLineBytes * kLineBytes},
+                         std::as_writable_bytes(std::span(lines[index]))});
+  }
+  read_lines(all_reads);
+  for (std::size_t index = 0; index < loads.size(); ++index)
+    loads[index].result = lines[index][to_integer(loads[index].offset) % kLineBytes / kWordBytes];
 }
 
 void TcpLink::write_lines(std::span<const LineWrite> writes) {

@@ -45,6 +45,8 @@ class TcpLink final : public Link {
   void execute(std::span<WordOperation> operations) override;
   void read_lines(std::span<const LineRead> reads) override { stream_lines(reads, {}); }
   void stream_lines(std::span<const LineRead> reads, const ReadObserver& observer) override;
+  void read_lines_and_words(std::span<const LineRead> reads,
+                            std::span<WordOperation> loads) override;
   void write_lines(std::span<const LineWrite> writes) override;
   void commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) override;
   [[nodiscard]] std::size_t get_max_commit_bytes() const override;
