@@ -65,6 +65,15 @@ Status read_unverified_pages(const detail::ChainState& chain, ReadPlan& plan,
   return {};
 }
 
+Status look_up_batches(Session& session, std::span<Lookup> lookups) {
+  while (!lookups.empty()) {
+    const auto batch = lookups.first(std::min(lookups.size(), page_cache::kMaxLargeBatchSize));
+    RACKPOOL_TRY(page_cache::look_up_large_batch(session, batch, page_cache::PageAccess::read));
+    lookups = lookups.subspan(batch.size());
+  }
+  return {};
+}
+
 // Returns the names of the chain's trace, and of the latest trace in its repository.
 std::array<std::string, 2> list_trace_names(const detail::ChainState& chain) {
   return {make_trace_name(chain.get_claimed_chain_id()),
@@ -141,6 +150,20 @@ bool Chain::read_cached(const ImageRange& range) const {
 }
 
 void Chain::read_cached_batch(std::span<CachedRead> reads) {
+  read_cached_pages(reads, look_up_batches);
+}
+
+std::optional<std::size_t> Chain::read_cached_bulk(std::span<CachedRead> reads) {
+  std::optional<std::size_t> byte_budget;
+  read_cached_pages(reads, [&](Session& session, std::span<Lookup> lookups) {
+    return page_cache::read_pages_in_bulk(session, lookups).map([&](std::size_t bytes) {
+      byte_budget = bytes;
+    });
+  });
+  return byte_budget;
+}
+
+void Chain::read_cached_pages(std::span<CachedRead> reads, const PageLookupFunction& look_up) {
   ReadPlan plan;
   // For each slice.
   std::vector<CachedRead*> slice_reads;
@@ -159,16 +182,8 @@ void Chain::read_cached_batch(std::span<CachedRead> reads) {
   // Metadata is served while the node is fenced too.
   if (plan.slices.empty()) return;
   plan.add_lookups();
-  const auto look_up_batches = [&](Session& session) -> Status {
-    for (std::span rest(plan.lookups); !rest.empty();) {
-      const auto batch = rest.first(std::min(rest.size(), page_cache::kMaxLargeBatchSize));
-      RACKPOOL_TRY(page_cache::look_up_large_batch(session, batch, page_cache::PageAccess::read));
-      rest = rest.subspan(batch.size());
-    }
-    return {};
-  };
-  const Status status =
-      reads.front().chain->state_->get_context().pool.run_once(std::cref(look_up_batches));
+  const Status status = reads.front().chain->state_->get_context().pool.run_once(
+      [&](Session& session) { return look_up(session, plan.lookups); });
   for (std::size_t index = 0; index < slice_reads.size(); ++index)
     slice_reads[index]->is_complete &= status && is_page_hit(plan.lookups[index]);
 }

@@ -63,6 +63,10 @@ class Chain {
     bool is_complete = false;
   };
   static void read_cached_batch(std::span<CachedRead> reads);
+  // The same for read-ahead over a network. It takes one read section for each section budget of
+  // bytes, and adapts that budget. Returns the new budget, or nullopt if no lookup has reached the
+  // pool.
+  [[nodiscard]] static std::optional<std::size_t> read_cached_bulk(std::span<CachedRead> reads);
 
   // A trace is an evictable page of the tenant's own, of up to kMaxValueBytes. Loading never waits
   // for a rejoin.
@@ -77,6 +81,8 @@ class Chain {
 
  private:
   friend class Store;
+  using PageLookupFunction = std::function<Status(Session&, std::span<Lookup>)>;
+  static void read_cached_pages(std::span<CachedRead> reads, const PageLookupFunction& look_up);
   explicit Chain(std::shared_ptr<detail::ChainState> state) : state_(std::move(state)) {}
   std::shared_ptr<detail::ChainState> state_;
   std::stop_token stop_token_;

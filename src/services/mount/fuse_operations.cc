@@ -134,6 +134,11 @@ struct LayerRead {
     if (offset >= relocation_offset) offset -= relocation_offset;
   }
 
+  [[nodiscard]] bool is_metadata() const {
+    const image::LayerTree& tree = layer->get_tree();
+    return tree.has_table() && offset + size <= tree.get_metadata_bytes();
+  }
+
   // `data` is from `tree`. Returns false, without a reply, if its table is damaged.
   [[nodiscard]] bool reply_with_data(const image::LayerTree& tree, MutableBytes data) const {
     const std::size_t metadata_bytes = tree.get_metadata_bytes();
@@ -148,6 +153,13 @@ struct LayerRead {
                                                             arrival_time);
     ::fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
     return true;
+  }
+
+  // Returns false, without a reply, unless `cached` has the data.
+  [[nodiscard]] bool reply_from_pool(const image::Chain::CachedRead& cached) const {
+    return cached.is_complete &&
+           reply_with_data(cached.chain->get_tree().layers[cached.range.layer_index],
+                           cached.range.output);
   }
 };
 
@@ -246,12 +258,7 @@ void answer_reads(std::span<LayerRead> reads) {
   if (kMaxReadBytes - space.size() >= kLongReadBytes) file_system.channel->request_worker();
   image::Chain::read_cached_batch({cached_reads.data(), cached_reads.size()});
   for (std::size_t index = 0; index < reads.size(); ++index) {
-    const LayerRead& read = reads[index];
-    image::Chain::CachedRead& cached = cached_reads[index];
-    cached.is_complete =
-        cached.is_complete &&
-        read.reply_with_data(cached.chain->get_tree().layers[cached.range.layer_index],
-                             cached.range.output);
+    cached_reads[index].is_complete = reads[index].reply_from_pool(cached_reads[index]);
   }
   // A read that cannot be deferred uses the reply buffer, so the misses follow all other replies.
   for (std::size_t index = 0; index < reads.size(); ++index) {
@@ -259,6 +266,17 @@ void answer_reads(std::span<LayerRead> reads) {
     if (!cached_reads[index].is_complete) handle_absent_pages(file_system, read);
     observe_miss(file_system, read);
   }
+}
+
+// `read` is held.
+void queue_read_ahead(FileSystem& file_system, const LayerRead& read) {
+  const LayerUser& user = read.layer->get_any_user();
+  file_system.read_ahead_queue.submit_read({&user.tree->chain, user.layer_index, read.offset,
+                                            read.size,
+                                            [read](const image::Chain::CachedRead& cached) {
+                                              if (!read.reply_from_pool(cached))
+                                                ::fuse_reply_err(read.request, EIO);
+                                            }});
 }
 
 // The reads that this worker holds while it takes the further requests that are waiting.
@@ -286,8 +304,9 @@ void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, 
   if (!read.layer) read.layer = find_layer(request, inode_number, ESTALE);
   if (!read.layer) return;
   read.remove_relocation(inode_number);
-  if (!file_system.channel->should_batch_reads() || !read.hold_request())
+  if (!file_system.channel->should_batch_reads() || read.is_metadata() || !read.hold_request())
     return answer_reads({&read, 1});
+  if (file_system.prefetcher.is_read_ahead(thread_id)) return queue_read_ahead(file_system, read);
   if (read_batch.total_bytes + size > kMaxReadBytes) answer_read_batch();
   read_batch.total_bytes += size;
   read_batch.reads.push_back(std::move(read));
@@ -297,7 +316,10 @@ void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, 
 
 bool answer_read_batch() {
   if (read_batch.reads.empty()) return false;
-  ++get_file_system(read_batch.reads.front().request).read_batch_count;
+  FileSystem& file_system = get_file_system(read_batch.reads.front().request);
+  ++file_system.read_batch_count;
+  // The prefetcher's requests must not wait for this batch's round trips.
+  if (file_system.read_ahead_queue.is_active()) file_system.channel->request_worker();
   answer_reads(read_batch.reads);
   read_batch.reads.clear();
   read_batch.total_bytes = 0;

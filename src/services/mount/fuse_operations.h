@@ -6,6 +6,7 @@
 
 #include "core/base/duration_histogram.h"
 #include "services/mount/fuse/fuse_channel.h"
+#include "services/mount/prefetch/read_ahead_queue.h"
 #include "services/mount/prefetch/start_tracer.h"
 
 namespace rackpool::mount {
@@ -16,6 +17,7 @@ struct FileSystem {
   StartTracer tracer{prefetcher};
   ServedLayers layers;
   ContainerRootCache container_roots;
+  ReadAheadQueue read_ahead_queue{image::Chain::read_cached_bulk};
   FuseChannel* channel = nullptr;
 
   std::atomic<std::uint64_t> read_bytes = 0;

@@ -70,11 +70,12 @@ Status monitor_layers(const fs::path& pool_device, std::uint64_t pool_id, NodeId
 // `arguments` are the mode, MountOptions::directory and the mode's operands.
 Status run_mode(const std::vector<std::string>& arguments) {
   if (arguments.size() == 2 && arguments[0] == kFlushAliasArgument) run_alias_flush(arguments[1]);
-  if (arguments.size() > 1 && arguments[0] == kPrefetchArgument) {
+  if (arguments.size() > 1 &&
+      (arguments[0] == kPrefetchArgument || arguments[0] == kPrefetchWholeRangesArgument)) {
     raise_descriptor_limit();
     RACKPOOL_ASSIGN(namespaces, receive_namespaces(arguments[1]));
     RACKPOOL_TRY(enter_namespace(namespaces.layers));
-    run_prefetcher("/");
+    run_prefetcher("/", arguments[0] == kPrefetchWholeRangesArgument);
   }
   if (arguments.size() == 4 && arguments[0] == kLookUpArgument) {
     look_up_in_next_overlay({arguments[1], arguments[2]}, arguments[3]);

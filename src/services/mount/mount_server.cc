@@ -246,7 +246,8 @@ MountCounters MountServer::get_counters() const {
   return {.tree_count = static_cast<std::uint64_t>(
               std::ranges::count_if(state_->trees.get_entries(), is_served)),
           .read_bytes = file_system.read_bytes,
-          .read_batch_count = file_system.read_batch_count,
+          .read_batch_count =
+              file_system.read_batch_count + file_system.read_ahead_queue.get_batch_count(),
           .deferred_read_count = file_system.deferred_read_count,
           .failed_read_count = file_system.failed_read_count,
           .replayed_bytes = file_system.tracer.get_replayed_bytes(),

@@ -51,8 +51,9 @@ struct MountServer::State {
   const MountOptions options;
   image::LeaseTable& leases = store.get_leases();
   Clock& clock = *store.get_options().clock;
-  FileSystem file_system{.prefetcher = {options.keeper_program, options.directory},
-                         .layers = ServedLayers(store.get_options().retry_timeout)};
+  FileSystem file_system{
+      .prefetcher = {options.keeper_program, options.directory, options.has_network_latency},
+      .layers = ServedLayers(store.get_options().retry_timeout)};
 
   // Guards the members below. No FUSE handler takes it.
   mutable std::mutex mutex;

@@ -68,6 +68,8 @@ FuseChannel::~FuseChannel() {
   wakeup_.notify_all();
   ::eventfd_write(stop_event_.get(), 1);
   workers_.clear();
+  std::unique_lock lock(mutex_);
+  requests_released_.wait(lock, [&] { return held_request_count_ == 0; });
 }
 
 Status FuseChannel::start() {
@@ -112,9 +114,15 @@ void FuseChannel::request_worker() {
 FuseChannel::HeldRequest FuseChannel::hold_request() {
   const std::optional<RequestBuffer> buffer = journal_->store_deferred_request(current_request);
   if (!buffer) return nullptr;
+  {
+    const std::scoped_lock lock(mutex_);
+    ++held_request_count_;
+  }
   return {new RequestBuffer(*buffer), [this](const RequestBuffer* held) {
             journal_->release_deferred_request(*held);
             delete held;
+            const std::scoped_lock release_lock(mutex_);
+            if (--held_request_count_ == 0) requests_released_.notify_all();
           }};
 }
 

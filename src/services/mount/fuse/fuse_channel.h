@@ -32,6 +32,7 @@ class FuseChannel {
       MountDescriptors descriptors, const fuse_lowlevel_ops& operations, BatchHandler answer_batch,
       void* user_data, bool has_network_latency);
   FuseChannel(const FuseChannel&) = delete;
+  // Waits until no request is held.
   ~FuseChannel();
 
   // Answers INIT, or restores its state, and the requests in the journal. Then starts the workers.
@@ -70,9 +71,11 @@ class FuseChannel {
 
   std::mutex mutex_;
   std::condition_variable wakeup_;
+  std::condition_variable requests_released_;
   std::vector<std::jthread> workers_;
   std::size_t worker_limit_ = 0;
   std::size_t parked_count_ = 0;
+  std::size_t held_request_count_ = 0;
   // Whether a worker was woken or started, and has not yet looked for a request.
   bool is_wakeup_pending_ = false;
   bool has_poller_ = false;

@@ -30,6 +30,10 @@ constexpr std::size_t kMinRangesPerThread = 8;
 // These bound what one round of a thread queues ahead of a container's own request.
 constexpr std::size_t kMaxOpenRangeCount = 8;
 constexpr int kMaxNewRangeCount = 32;
+// The same bounds for a thread that requests whole ranges. A tree's threads together keep the
+// server's ReadAheadQueue supplied.
+constexpr std::size_t kMaxRequestedRangeCount = 256;
+constexpr off_t kMaxRequestedBytes = 12 << 20;
 // The kernel's largest read-ahead window. POSIX_FADV_SEQUENTIAL doubles it.
 constexpr off_t kWindowBytes = 128 << 10;
 // A miss after this many cached bytes starts the kernel's read-ahead, with one block more.
@@ -49,7 +53,7 @@ off_t count_cached_bytes(const FileDescriptor& file, off_t offset, off_t size) {
 class OpenRange {
  public:
   // The range is empty if its file cannot be opened.
-  OpenRange(const FileDescriptor& roots, const PrefetchRange& range)
+  OpenRange(const FileDescriptor& roots, const PrefetchRange& range, bool is_requested_whole)
       : offset_(off_t{range.first_block} * kBlockBytes) {
     const open_how how{.flags = O_RDONLY, .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
     file_ =
@@ -57,7 +61,9 @@ class OpenRange {
     const off_t file_size = ::lseek(file_.get(), 0, SEEK_END);
     end_ = std::min(file_size, offset_ + off_t{range.block_count} * kBlockBytes);
     ends_with_file_ = end_ == file_size;
-    request_pages(end_ - offset_ < kMinReadAheadRangeBytes ? end_ : offset_ + kHeadBytes);
+    request_pages(is_requested_whole || end_ - offset_ < kMinReadAheadRangeBytes
+                      ? end_
+                      : offset_ + kHeadBytes);
     trigger_offset_ = offset_;
   }
 
@@ -119,7 +125,8 @@ class OpenRange {
 // Each tree has its own queue and threads, so that no replay waits for another.
 class TreeQueues {
  public:
-  explicit TreeQueues(FileDescriptor roots) : roots_(std::move(roots)) {}
+  TreeQueues(FileDescriptor roots, bool requests_whole_ranges)
+      : roots_(std::move(roots)), requests_whole_ranges_(requests_whole_ranges) {}
 
   void add_message(const std::string& message) {
     std::istringstream input(message);
@@ -191,7 +198,7 @@ class TreeQueues {
         const std::optional<PrefetchRange> next = take_range(queue);
         has_more = next.has_value();
         if (!next) break;
-        if (OpenRange range(roots_, *next); !range.request_part()) {
+        if (OpenRange range(roots_, *next, /*is_requested_whole=*/false); !range.request_part()) {
           ranges.push_back(std::move(range));
         } else if (count == kMaxNewRangeCount && ranges.empty()) {
           range.wait_for_end();
@@ -200,10 +207,26 @@ class TreeQueues {
     }
   }
 
+  void read_whole_ranges(Queue& queue) {
+    // Each has its byte count.
+    std::deque<std::pair<OpenRange, off_t>> ranges;
+    off_t total_bytes = 0;
+    while (const std::optional<PrefetchRange> next = take_range(queue)) {
+      const off_t size = off_t{next->block_count} * kBlockBytes;
+      ranges.emplace_back(OpenRange(roots_, *next, /*is_requested_whole=*/true), size);
+      total_bytes += size;
+      while (total_bytes > kMaxRequestedBytes || ranges.size() > kMaxRequestedRangeCount) {
+        ranges.front().first.wait_for_end();
+        total_bytes -= ranges.front().second;
+        ranges.pop_front();
+      }
+    }
+  }
+
   void drain_queue(QueueMap::iterator entry) {
     Queue& queue = entry->second;
     while (true) {
-      read_ranges(queue);
+      requests_whole_ranges_ ? read_whole_ranges(queue) : read_ranges(queue);
       const std::scoped_lock lock(mutex_);
       if (!queue.ranges.empty()) continue;
       if (--queue.thread_count == 0) erase_queue(entry);
@@ -212,6 +235,7 @@ class TreeQueues {
   }
 
   const FileDescriptor roots_;
+  const bool requests_whole_ranges_;
   std::mutex mutex_;
   // By tree number. A queue exists while it has a thread.
   QueueMap queues_;
@@ -219,8 +243,9 @@ class TreeQueues {
 
 }  // namespace
 
-void run_prefetcher(const std::filesystem::path& directory) {
-  TreeQueues queues(FileDescriptor(::open((directory / kLayersName).c_str(), O_PATH)));
+void run_prefetcher(const std::filesystem::path& directory, bool requests_whole_ranges) {
+  TreeQueues queues(FileDescriptor(::open((directory / kLayersName).c_str(), O_PATH)),
+                    requests_whole_ranges);
   std::string buffer(kMaxPrefetchMessageBytes, '\0');
   while (true) {
     const ssize_t size = ::read(kFirstInheritedDescriptor, buffer.data(), buffer.size());

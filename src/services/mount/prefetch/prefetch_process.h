@@ -11,8 +11,12 @@ namespace rackpool::mount {
 // empty.
 inline constexpr std::size_t kMaxPrefetchMessageBytes = 16 * PATH_MAX;
 inline constexpr const char* kPrefetchArgument = "--prefetch";
+inline constexpr const char* kPrefetchWholeRangesArgument = "--prefetch-whole-ranges";
 
-// Receives messages on its first inherited descriptor, until that closes.
-[[noreturn]] void run_prefetcher(const std::filesystem::path& directory);
+// Receives messages on its first inherited descriptor, until that closes. With
+// `requests_whole_ranges`, no part of a range waits for the previous one, which suits a network.
+// The kernel then caches single pages instead of large folios.
+[[noreturn]] void run_prefetcher(const std::filesystem::path& directory,
+                                 bool requests_whole_ranges);
 
 }  // namespace rackpool::mount

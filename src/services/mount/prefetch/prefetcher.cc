@@ -72,8 +72,10 @@ void Prefetcher::send_batch(std::string_view batch) {
     socket_ = FileDescriptor(ends[0]);
     const FileDescriptor child_end(ends[1]);
     ::setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUFFORCE, &kSocketBufferBytes, sizeof(int));
-    pid_ = spawn_process({program_, kPrefetchArgument, directory_},
-                         {.is_detached = true, .descriptors = {child_end.get()}})
+    pid_ = spawn_process(
+               {program_, has_network_latency_ ? kPrefetchWholeRangesArgument : kPrefetchArgument,
+                directory_},
+               {.is_detached = true, .descriptors = {child_end.get()}})
                .value_or(0);
   }
   ::send(socket_.get(), batch.data(), batch.size(), MSG_DONTWAIT | MSG_NOSIGNAL);

@@ -25,9 +25,12 @@ struct PrefetchRange {
 // Thread-safe.
 class Prefetcher {
  public:
-  // `directory` is MountOptions::directory.
-  Prefetcher(std::filesystem::path program, std::filesystem::path directory)
-      : program_(std::move(program)), directory_(std::move(directory)) {}
+  // `directory` and `has_network_latency` are those of MountOptions.
+  Prefetcher(std::filesystem::path program, std::filesystem::path directory,
+             bool has_network_latency)
+      : program_(std::move(program)),
+        directory_(std::move(directory)),
+        has_network_latency_(has_network_latency) {}
 
   // False once a layer is on a loop device. That hides who reads, so the server would fetch
   // predicted pages from registries, and could record no start.
@@ -47,6 +50,7 @@ class Prefetcher {
 
   const std::filesystem::path program_;
   const std::filesystem::path directory_;
+  const bool has_network_latency_;
   // Admits one reader of the process's replies, and guards `reply_token_`. It precedes `mutex_`.
   std::mutex reply_mutex_;
   std::uint32_t reply_token_ = 0;

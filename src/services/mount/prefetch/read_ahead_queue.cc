@@ -1,0 +1,120 @@
+#include "services/mount/prefetch/read_ahead_queue.h"
+
+#include <pthread.h>
+
+#include <bit>
+#include <thread>
+
+#include "core/base/parallel.h"
+
+namespace rackpool::mount {
+namespace {
+
+using namespace std::chrono_literals;
+
+// While one batch transfers its data, the others load their buckets and headers, or reply.
+constexpr std::size_t kMaxThreadCount = 4;
+constexpr std::size_t kMaxBatchReadCount = 512;
+// Beyond this many, a batch begins only if it is half full and fast sections have raised the
+// budget.
+constexpr std::size_t kBaseBatchCount = 2;
+// A batch that is less than half full waits for a gap between arrivals, or for the delay.
+constexpr Duration kArrivalGap = 150us;
+constexpr Duration kMaxBatchDelay = 2ms;
+constexpr Duration kIdleTimeout = 1s;
+
+}  // namespace
+
+ReadAheadQueue::~ReadAheadQueue() {
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  state_changed_.notify_all();
+  state_changed_.wait(lock, [&] { return thread_count_ == 0; });
+}
+
+void ReadAheadQueue::submit_read(QueuedRead read) {
+  std::unique_lock lock(mutex_);
+  const bool was_empty = entries_.empty();
+  const bool was_half_full = is_batch_half_full();
+  queued_bytes_ += read.size;
+  entries_.push_back({std::move(read), std::chrono::steady_clock::now()});
+  if (!was_empty && was_half_full == is_batch_half_full()) return;
+  if (request_thread()) return;
+  // The process is at its thread limit.
+  for (std::vector<std::byte> buffer; !entries_.empty();) answer_batch(lock, buffer);
+}
+
+bool ReadAheadQueue::is_batch_half_full() const {
+  return 2 * queued_bytes_ >= byte_budget_ || 2 * entries_.size() >= kMaxBatchReadCount;
+}
+
+TimePoint ReadAheadQueue::compute_start_time() const {
+  const bool is_link_fast = byte_budget_ > kBaseBatchBytes;
+  // The end of a running batch looks at the queue again.
+  if (running_batch_count_ >= kBaseBatchCount && !(is_link_fast && is_batch_half_full()))
+    return std::chrono::steady_clock::now() + kIdleTimeout;
+  if (is_batch_half_full()) return TimePoint::min();
+  return std::min(entries_.back().arrival_time + kArrivalGap,
+                  entries_.front().arrival_time + kMaxBatchDelay);
+}
+
+bool ReadAheadQueue::request_thread() {
+  if (thread_count_ > running_batch_count_) {
+    state_changed_.notify_one();
+  } else if (thread_count_ < kMaxThreadCount && catch_exceptions([this] {
+               std::thread(&ReadAheadQueue::run_thread, this).detach();
+             })) {
+    ++thread_count_;
+  }
+  return thread_count_ > 0;
+}
+
+void ReadAheadQueue::answer_batch(std::unique_lock<std::mutex>& lock,
+                                  std::vector<std::byte>& buffer) {
+  std::vector<QueuedRead> reads;
+  std::size_t total_bytes = 0;
+  do {
+    total_bytes += reads.emplace_back(std::move(entries_.front().read)).size;
+    entries_.pop_front();
+  } while (!entries_.empty() && reads.size() < kMaxBatchReadCount &&
+           total_bytes + entries_.front().read.size <= byte_budget_);
+  queued_bytes_ -= total_bytes;
+  ++running_batch_count_;
+  ++batch_count_;
+  if (!entries_.empty()) request_thread();
+  lock.unlock();
+
+  if (buffer.size() < total_bytes) buffer = std::vector<std::byte>(std::bit_ceil(total_bytes));
+  std::vector<image::Chain::CachedRead> cached_reads;
+  for (MutableBytes space = buffer; const QueuedRead& read : reads) {
+    cached_reads.push_back({read.chain, {read.layer_index, read.offset, space.first(read.size)}});
+    space = space.subspan(read.size);
+  }
+  const std::optional<std::size_t> byte_budget = read_bulk_(cached_reads);
+  for (std::size_t index = 0; index < reads.size(); ++index)
+    reads[index].reply(cached_reads[index]);
+  reads.clear();
+
+  lock.lock();
+  byte_budget_ = byte_budget.value_or(byte_budget_);
+  --running_batch_count_;
+}
+
+void ReadAheadQueue::run_thread() {
+  ::pthread_setname_np(::pthread_self(), "fuse-read-ahead");
+  std::vector<std::byte> buffer;
+  std::unique_lock lock(mutex_);
+  while (true) {
+    state_changed_.wait_for(lock, kIdleTimeout, [&] { return !entries_.empty() || is_stopping_; });
+    if (entries_.empty()) break;
+    if (const TimePoint time = compute_start_time(); std::chrono::steady_clock::now() < time) {
+      state_changed_.wait_until(lock, time);
+    } else {
+      answer_batch(lock, buffer);
+    }
+  }
+  --thread_count_;
+  state_changed_.notify_all();
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,73 @@
+// Answers the prefetcher's reads in large batches, on a pool with network latency.
+//
+// A link needs tens of megabytes in flight, which the FUSE workers cannot hold while they answer
+// programs' misses. Each batch has at most the node's section budget
+// (journal/decisions/replay-batches.md).
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+
+#include "services/image/store.h"
+
+namespace rackpool::mount {
+
+struct QueuedRead {
+  // `reply` keeps it open.
+  const image::Chain* chain = nullptr;
+  std::uint32_t layer_index = 0;
+  std::uint64_t offset = 0;
+  std::size_t size = 0;
+  // Called once. It must not wait for the pool or a registry.
+  std::function<void(const image::Chain::CachedRead&)> reply;
+};
+
+// Thread-safe. Its threads and their buffers exist only until shortly after the last read.
+class ReadAheadQueue {
+ public:
+  // The section budget of a node that has not measured its link yet.
+  static constexpr std::size_t kBaseBatchBytes = std::size_t{1} << 20;
+  using BulkReader = std::optional<std::size_t>(std::span<image::Chain::CachedRead>);
+
+  explicit ReadAheadQueue(std::function<BulkReader> read_bulk) : read_bulk_(std::move(read_bulk)) {}
+  // Waits for every submitted read.
+  ~ReadAheadQueue();
+
+  void submit_read(QueuedRead read);
+  // Whether it has had a read recently.
+  [[nodiscard]] bool is_active() const { return thread_count_ > 0; }
+  [[nodiscard]] std::uint64_t get_batch_count() const { return batch_count_; }
+
+ private:
+  struct Entry {
+    QueuedRead read;
+    TimePoint arrival_time;
+  };
+
+  // The caller of these four holds `mutex_`.
+  [[nodiscard]] bool is_batch_half_full() const;
+  // Returns when the next batch may begin. Requires a queued read.
+  [[nodiscard]] TimePoint compute_start_time() const;
+  // Wakes or starts a thread. Returns false if there is none, and none can be created.
+  bool request_thread();
+  // Takes a batch and answers it in `buffer`. Releases `lock` meanwhile.
+  void answer_batch(std::unique_lock<std::mutex>& lock, std::vector<std::byte>& buffer);
+  void run_thread();
+
+  const std::function<BulkReader> read_bulk_;
+  std::atomic<std::uint64_t> batch_count_ = 0;
+  // Changed under `mutex_`.
+  std::atomic<std::size_t> thread_count_ = 0;
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  std::deque<Entry> entries_;
+  std::size_t queued_bytes_ = 0;
+  // As of the latest batch.
+  std::size_t byte_budget_ = kBaseBatchBytes;
+  std::size_t running_batch_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+}  // namespace rackpool::mount
