@@ -45,15 +45,16 @@ struct LoadedLayer {
     const FileDescriptor file(::memfd_create("table", MFD_CLOEXEC));
     std::mutex mutex;
     WorkerPool workers(2);
-    const auto store_page = [&](const Digest& digest, Bytes page, SpanIndex) {
+    const auto store_pages = [&](std::span<const CutPage> batch) {
       const std::lock_guard lock(mutex);
-      pages[digest].assign(page.begin(), page.end());
+      for (const CutPage& page : batch)
+        pages[page.digest].assign(page.bytes.begin(), page.bytes.end());
       return Status{};
     };
     const Status status = load_layer(
         {.blob = {layer.digest, layer.blob.size()},
          .stream_blob = [&](const auto& sink, const auto&) { return sink(to_bytes(layer.blob)); },
-         .store_page = store_page,
+         .store_pages = store_pages,
          .table_descriptor = file.get(),
          .checkpoint_interval_bytes = kIndexCheckpointIntervalBytes},
         workers);

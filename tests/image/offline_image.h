@@ -23,15 +23,15 @@ struct OfflineImage {
   // Loads `blob` as the top layer. The blob must have `expected_digest`, by default its own.
   Status add_layer(std::string_view blob, std::optional<Digest> expected_digest = {}) {
     const FileDescriptor file(::memfd_create("table", MFD_CLOEXEC));
-    const auto store_page = [&](const Digest& digest, Bytes page, SpanIndex) {
+    const auto store_pages = [&](std::span<const CutPage> batch) {
       const std::lock_guard lock(mutex);
-      pages.try_emplace(digest, to_text(page));
+      for (const CutPage& page : batch) pages.try_emplace(page.digest, to_text(page.bytes));
       return Status{};
     };
     RACKPOOL_TRY(load_layer(
         {.blob = {expected_digest.value_or(registry::compute_digest(to_bytes(blob))), blob.size()},
          .stream_blob = [&](const auto& sink, const auto&) { return sink(to_bytes(blob)); },
-         .store_page = store_page,
+         .store_pages = store_pages,
          .table_descriptor = file.get(),
          .checkpoint_interval_bytes = checkpoint_interval_bytes,
          .inflate_in_parallel = inflate_in_parallel,

@@ -130,8 +130,11 @@ void use_single_page(RecordingSession& session, std::uint64_t index) {
   call = session.begin_call(RecordKind::single_page, index);
   if (!size) {
     content.fill_range(0, page);
-    session.record_call(call, page_cache::insert_page(session.get_session(), key, page,
-                                                      PlacementHint(page.size())));
+    PageWrite write{key, page, page.size()};
+    session.record_call(call,
+                        page_cache::insert_pages(session.get_session(), {&write, 1}).and_then([&] {
+                          return write.result;
+                        }));
   } else if (session.get_random().draw_one_in(2)) {
     session.record_call(call, page_cache::protect_pages(session.get_session(), {&key, 1}, 1s));
   } else {

@@ -21,9 +21,10 @@ Heap::OpenSegment* Heap::find_current_segment(Placement placement, std::uint64_t
   return nullptr;
 }
 
-bool Heap::has_capacity(Placement placement, std::uint64_t bytes) {
+std::uint64_t Heap::get_tail_bytes(Placement placement) {
   const std::lock_guard lock(segments_mutex_);
-  return find_current_segment(placement, bytes) != nullptr;
+  const OpenSegment* const segment = find_current_segment(placement, 0);
+  return segment == nullptr ? 0 : layout_.geometry.get_segment_bytes() - segment->cursor;
 }
 
 PoolRange Heap::reserve_range(Placement placement, std::uint64_t min_bytes, std::uint64_t max_bytes,

@@ -155,7 +155,15 @@ class Heap {
         on_activity_(std::move(on_activity)),
         sections_(sections, sections.claim_slot()) {}
 
-  [[nodiscard]] bool has_capacity(Placement placement, std::uint64_t bytes);
+  // Returns the unreserved bytes of the current segment of `placement`, or 0 if it has none.
+  [[nodiscard]] std::uint64_t get_tail_bytes(Placement placement);
+  [[nodiscard]] bool has_capacity(Placement placement, std::uint64_t bytes) {
+    return get_tail_bytes(placement) >= bytes;
+  }
+  // The bytes of the runs of pages that the node's sessions are writing.
+  [[nodiscard]] std::atomic<std::uint64_t>& get_page_bytes_in_flight() {
+    return page_bytes_in_flight_;
+  }
   // Appends objects of its kind and of `shard` to `segment` from now on.
   void add_segment(const Segment& segment, ShardId shard = kRootShard);
 
@@ -217,6 +225,7 @@ class Heap {
   SegmentTable& table_;
   std::function<void()> on_activity_;
   std::atomic<bool> needs_sealing_{false};
+  std::atomic<std::uint64_t> page_bytes_in_flight_{0};
 
   alignas(kLineBytes) Mutex segments_mutex_;
   ProgressCounter segments_progress_;

@@ -62,6 +62,11 @@ void ObjectWriter::store_chunks(PoolOffset offset, std::uint64_t identity, Bytes
   const std::array parts{LineWrite{offset, value.first(whole_bytes)},
                          LineWrite{offset + whole_bytes, last_line}};
   const std::span writes = std::span(parts).first(whole_bytes == value.size() ? 1 : 2);
+  if (gathered_ != nullptr) {
+    gathered_->writes.push_back(writes[0]);
+    if (writes.size() == 2) gather_copy(writes[1]);
+    return;
+  }
   // The cache would add a copy, and lose lines that readers need.
   if (!port_.has_network_latency()) return port_.commit(writes, {});
   // Each part may take a round trip, which a slow network must not count as a stall.
@@ -79,9 +84,27 @@ void ObjectWriter::store_chunks(PoolOffset offset, std::uint64_t identity, Bytes
 void ObjectWriter::store_staged_bytes() {
   if (staged_.size == 0) return;
   const LineWrite write{staged_.offset, {buffer_.data(), std::exchange(staged_.size, 0)}};
+  if (gathered_ != nullptr) return gather_copy(write);
   if (RACKPOOL_MUTANT(skip_object_flush)) return port_.store(write.offset, write.bytes);
   if (!RACKPOOL_MUTANT(skip_flush_barrier) && appender_.try_defer_lines(write)) return;
   port_.store_and_flush({&write, 1});
+}
+
+void ObjectWriter::gather_copy(const LineWrite& write) {
+  auto* const copy =
+      static_cast<std::byte*>(gathered_->copies.allocate(write.bytes.size(), kLineBytes));
+  std::ranges::copy(write.bytes, copy);
+  gathered_->writes.push_back({write.offset, {copy, write.bytes.size()}});
+}
+
+void ObjectWriter::gather_objects(const std::function<void()>& add_objects) {
+  GatheredLines gathered;
+  const auto end_gathering = [](GatheredLines** pointer) { *pointer = nullptr; };
+  const std::unique_ptr<GatheredLines*, decltype(end_gathering)> scope(&gathered_);
+  gathered_ = &gathered;
+  add_objects();
+  appender_.get_progress().increment_count();
+  port_.commit(gathered.writes, {});
 }
 
 void ObjectWriter::flush_objects() {

@@ -1,6 +1,8 @@
 // Encodes objects, and stores and flushes adjacent ones together.
 #pragma once
 
+#include <memory_resource>
+
 #include "core/heap/heap.h"
 #include "core/index/object_format.h"
 #include "core/index/scratch.h"
@@ -19,16 +21,28 @@ class ObjectWriter {
                   ExpiryTime expiry = {});
   // When it returns, each added object has reached the pool, or `appender` has deferred the rest.
   void flush_objects();
+  // Calls `add_objects`, which ends with `flush_objects`, and stores all its objects in one round
+  // trip, past the cache.
+  void gather_objects(const std::function<void()>& add_objects);
 
  private:
+  struct GatheredLines {
+    // Each points into a value or into `copies`.
+    std::vector<LineWrite> writes;
+    std::pmr::monotonic_buffer_resource copies;
+  };
+
   void store_chunks(PoolOffset offset, std::uint64_t identity, Bytes value, std::byte* checksums);
   void store_staged_bytes();
+  void gather_copy(const LineWrite& write);
 
   Port& port_;
   Appender& appender_;
   // The first `staged_.size` bytes of `buffer_` are not stored yet.
   PoolRange staged_;
   LineAlignedVector<std::byte> buffer_;
+  // Set during `gather_objects`.
+  GatheredLines* gathered_ = nullptr;
 };
 
 }  // namespace rackpool

@@ -20,6 +20,10 @@ class BulkCall {
   explicit BulkCall(Session& session);
   BulkCall(Member& member, SectionStack& sections);
 
+  // As `get_section_byte_budget`.
+  [[nodiscard]] std::size_t get_budget_bytes() const {
+    return budget_.get_bytes(runtime_.get_time());
+  }
   // Excludes the time so far, such as a wait for space, from the next `record_transfer`.
   void restart_timer() { start_time_ = runtime_.get_time(); }
   // Adapts the budget to a transfer of `byte_count` bytes that began at the construction, the last

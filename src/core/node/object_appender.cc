@@ -1,10 +1,28 @@
 #include "core/node/object_appender.h"
 
+#include "core/node/bulk_call.h"
+
 namespace rackpool {
 namespace {
 
 // Objects share an allocation up to this fraction of a segment, which bounds what its end wastes.
 constexpr std::uint64_t kRunsPerSegment = 32;
+
+// Adds a run's bytes to a node's total for as long as it exists.
+class InFlightBytes {
+ public:
+  InFlightBytes(std::atomic<std::uint64_t>& total_bytes, std::uint64_t bytes)
+      : total_bytes_(total_bytes), bytes_(bytes), initial_total_bytes_(total_bytes += bytes) {}
+  InFlightBytes(const InFlightBytes&) = delete;
+  ~InFlightBytes() { total_bytes_ -= bytes_; }
+
+  [[nodiscard]] std::uint64_t get_initial_total_bytes() const { return initial_total_bytes_; }
+
+ private:
+  std::atomic<std::uint64_t>& total_bytes_;
+  const std::uint64_t bytes_;
+  const std::uint64_t initial_total_bytes_;
+};
 
 }  // namespace
 
@@ -12,6 +30,7 @@ ObjectAppender::ObjectAppender(Port& port, const Layout& layout, Heap& heap, All
                                SignalBoard& signals, std::atomic<std::uint64_t>& next_sequence)
     : port_(port),
       layout_(layout),
+      heap_(heap),
       allocator_(allocator),
       signals_(signals),
       node_sequence_(next_sequence),
@@ -37,20 +56,24 @@ PublishRun ObjectAppender::find_run(std::span<Publish> publishes) const {
   return run;
 }
 
+[[gnu::always_inline]] inline void ObjectAppender::write_objects(std::span<Publish> publishes,
+                                                                 PoolOffset offset) {
+  for (Publish& publish : publishes) {
+    Slot& object = publish.commit.object;
+    object = Slot(object.get_tag(), offset, object.get_size_class());
+    RACKPOOL_EVENT(object_added, publish.header.sequence, to_integer(offset));
+    objects_.add_object(object, publish.commit.probe, publish.header, publish.value,
+                        publish.expiry);
+    offset = offset + object.get_block_bytes();
+  }
+  objects_.flush_objects();
+}
+
 [[gnu::always_inline]] inline Status ObjectAppender::append_objects(
     std::span<Publish> publishes, const AllocationRequest& request, Duration& wait_duration) {
-  const auto write_objects = [&](PoolOffset offset) {
-    for (Publish& publish : publishes) {
-      Slot& object = publish.commit.object;
-      object = Slot(object.get_tag(), offset, object.get_size_class());
-      RACKPOOL_EVENT(object_added, publish.header.sequence, to_integer(offset));
-      objects_.add_object(object, publish.commit.probe, publish.header, publish.value,
-                          publish.expiry);
-      offset = offset + object.get_block_bytes();
-    }
-    objects_.flush_objects();
-  };
-  return allocator_.append(appender_, request, write_objects, wait_duration);
+  return allocator_.append(
+      appender_, request, [&](PoolOffset offset) { write_objects(publishes, offset); },
+      wait_duration);
 }
 
 Status ObjectAppender::append_values(const PublishRun& run, bool may_wait,
@@ -58,8 +81,13 @@ Status ObjectAppender::append_values(const PublishRun& run, bool may_wait,
   return append_objects(run.publishes, {ObjectKind::value, run.bytes, may_wait}, wait_duration);
 }
 
-Status ObjectAppender::append_page(Publish& page, bool may_wait, PlacementHint hint) {
-  AllocationRequest request{ObjectKind::page, page.commit.object.get_block_bytes(), may_wait};
+Result<std::size_t> ObjectAppender::append_pages(std::span<Publish> pages,
+                                                 const PageRequest& page_request) {
+  const Publish& page = pages[0];
+  const PlacementHint& hint = page_request.hint;
+  AllocationRequest request{.kind = ObjectKind::page,
+                            .bytes = page.commit.object.get_block_bytes(),
+                            .may_wait = page_request.may_wait};
   if (const auto map = hint ? port_.get_shard_map() : nullptr; hint && map)
     request.shard = select_page_shard(*map, *hint);
   // A host can map a page only if its bytes start at a multiple of the processor's page size.
@@ -68,8 +96,43 @@ Status ObjectAppender::append_page(Publish& page, bool may_wait, PlacementHint h
     request.aligned_position = page.header.get_value_position();
     request.bytes += kSealBytes;
   }
+  if (page_request.bulk_call != nullptr && layout_.parameters.pin_plane_count == 0)
+    return append_page_run(pages, request, *page_request.bulk_call);
   Duration wait_duration{};
-  return append_objects({&page, 1}, request, wait_duration);
+  return append_objects(pages.first(1), request, wait_duration).map([] { return std::size_t{1}; });
+}
+
+// The sealing waits for each run inside a read section, so all runs of the node together keep to
+// the budget of one section, except that each has at least one page.
+Result<std::size_t> ObjectAppender::append_page_run(std::span<Publish> pages,
+                                                    const AllocationRequest& request,
+                                                    BulkCall& bulk_call) {
+  std::atomic<std::uint64_t>& total_bytes = heap_.get_page_bytes_in_flight();
+  for (Duration wait_duration{};;) {
+    const std::uint64_t tail_bytes = heap_.get_tail_bytes(request.get_placement());
+    const std::uint64_t budget_bytes = bulk_call.get_budget_bytes();
+    const std::uint64_t max_bytes =
+        std::min(tail_bytes, (budget_bytes - std::min(total_bytes.load(), budget_bytes)) / 2);
+    std::size_t count = 1;
+    std::uint64_t bytes = request.bytes;
+    while (count < pages.size() &&
+           bytes + pages[count].commit.object.get_block_bytes() <= max_bytes)
+      bytes += pages[count++].commit.object.get_block_bytes();
+    const InFlightBytes in_flight(total_bytes, bytes);
+    const auto write_run = [&](PoolOffset offset) {
+      bulk_call.restart_timer();
+      objects_.gather_objects([&] { write_objects(pages.first(count), offset); });
+      // A run that the budget has limited counts as a full transfer.
+      bulk_call.record_transfer(count < pages.size() && max_bytes < tail_bytes
+                                    ? budget_bytes
+                                    : in_flight.get_initial_total_bytes());
+    };
+    if (count == 1) {
+      RACKPOOL_TRY(allocator_.append(appender_, request, write_run, wait_duration));
+      return count;
+    }
+    if (appender_.try_append(request.get_placement(), bytes, 0, write_run)) return count;
+  }
 }
 
 // A superseded put has succeeded, and a page has the same bytes whoever inserts it.

@@ -12,6 +12,7 @@ namespace rackpool {
 
 static_assert(add_placeholder_bit(kMaxValueExpiry) == kMaxExpiry);
 
+class BulkCall;
 struct TenantAccount;
 
 // A validated write on its way to the index.
@@ -32,6 +33,14 @@ struct PublishRun {
   // The sum of their blocks, and the largest of them.
   std::uint64_t bytes;
   std::uint64_t max_block_bytes;
+};
+
+struct PageRequest {
+  PlacementHint hint;
+  // As in AllocationRequest.
+  bool may_wait;
+  // If it is null, a run has one page.
+  BulkCall* bulk_call;
 };
 
 // One thread uses it at a time.
@@ -67,10 +76,12 @@ class ObjectAppender {
 
   // Returns the longest run at the start of `publishes`, which is not empty.
   [[nodiscard]] PublishRun find_run(std::span<Publish> publishes) const;
-  // Both allocate the blocks and write the objects. `wait_duration` sums the waits for space of all
+  // Allocates the blocks and writes the objects. `wait_duration` sums the waits for space of all
   // appends that share one timeout.
   [[nodiscard]] Status append_values(const PublishRun& run, bool may_wait, Duration& wait_duration);
-  [[nodiscard]] Status append_page(Publish& page, bool may_wait, PlacementHint hint);
+  // The same for a run at the start of `pages`, whose size it returns.
+  [[nodiscard]] Result<std::size_t> append_pages(std::span<Publish> pages,
+                                                 const PageRequest& page_request);
 
   // Each commit of an appended object goes through it, or follows its `send_deferred_lines`.
   [[nodiscard]] Appender& get_appender() { return appender_; }
@@ -107,6 +118,10 @@ class ObjectAppender {
     }
     return next_sequence_++;
   }
+  void write_objects(std::span<Publish> publishes, PoolOffset offset);
+  // `request` is that of the first of `pages`.
+  Result<std::size_t> append_page_run(std::span<Publish> pages, const AllocationRequest& request,
+                                      BulkCall& bulk_call);
   Status append_objects(std::span<Publish> publishes, const AllocationRequest& request,
                         Duration& wait_duration);
   void discard_block(Slot slot, bool is_refused) {
@@ -118,6 +133,7 @@ class ObjectAppender {
 
   Port& port_;
   const Layout& layout_;
+  Heap& heap_;
   Allocator& allocator_;
   SignalBoard& signals_;
   std::atomic<std::uint64_t>& node_sequence_;

@@ -273,24 +273,9 @@ Result<std::uint64_t> SessionWriter::add_draft(const Key& key, std::size_t value
   return bytes;
 }
 
-Result<Version> SessionWriter::insert_page(const Key& key, Bytes page, bool may_wait,
-                                           PlacementHint hint) {
-  port_.register_thread();
-  if (!is_valid_write(layout_, ObjectKind::page, key, page.size()))
-    return make_write_error(layout_, ObjectKind::page, key, page.size());
-  Publish publish;
-  KeyHasher hasher(layout_, ObjectKind::page);
-  objects_.prepare_publish(publish, ObjectKind::page, key, hasher, page, kAbsent);
-  Commit& commit = publish.commit;
-  port_.prefetch_lines(commit.probe.buckets.lines);
-  RACKPOOL_TRY(objects_.append_page(publish, may_wait && !sections_.is_open(), hint));
-  page_usage_.report_insert({commit.object.get_offset(), commit.object.get_block_bytes()},
-                            commit.probe.hash);
-  committer_.commit_one(commit);
-  if (commit.outcome != Outcome::committed) objects_.discard_object(commit, commit.outcome);
-  objects_.end_commits();
-  RACKPOOL_TRY(get_commit_status(commit.outcome));
-  return publish.header.get_version(layout_);
+Status SessionWriter::check_page(const Key& key, std::size_t page_size) const {
+  if (is_valid_write(layout_, ObjectKind::page, key, page_size)) return {};
+  return make_write_error(layout_, ObjectKind::page, key, page_size);
 }
 
 Status SessionWriter::erase_page(const Key& key) {

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "core/node/committer.h"
+#include "core/node/page_write.h"
 #include "core/quota/quota_writer.h"
 
 namespace rackpool {
@@ -38,9 +39,9 @@ class SessionWriter {
   // the size of its block.
   [[nodiscard]] Result<std::uint64_t> add_draft(const Key& key, std::size_t value_size);
 
-  // Fails with `conflict` if the page exists.
-  [[nodiscard]] Result<Version> insert_page(const Key& key, Bytes page, bool may_wait,
-                                            PlacementHint hint);
+  // Sets the results of `writes`, which have distinct keys. `bulk_call` is as in PageRequest.
+  [[nodiscard]] Status insert_pages(std::span<PageWrite* const> writes,
+                                    const PageWriteOptions& options, BulkCall* bulk_call);
   [[nodiscard]] Status erase_page(const Key& key);
 
   // As in Access.
@@ -90,6 +91,14 @@ class SessionWriter {
   // Charges and appends further runs without waiting. Returns the number of their publishes.
   std::size_t append_further_runs(std::span<Publish> publishes, const BatchState& batch);
   void commit_group(std::span<Publish> publishes);
+
+  Status check_page(const Key& key, std::size_t page_size) const;
+  // Stores or refuses a non-empty prefix of `publishes`, and returns its size. In this and the next
+  // function, `writes` starts with the corresponding writes.
+  Result<std::size_t> insert_page_prefix(std::span<PageWrite* const> writes,
+                                         std::span<Publish> publishes,
+                                         const PageWriteOptions& options, BulkCall* bulk_call);
+  Status commit_pages(std::span<PageWrite* const> writes, std::span<Publish> publishes);
 
   Status prepare_atomic(std::span<Write> writes);
   Status charge_atomic(std::span<Publish> publishes, Duration& wait_duration);

@@ -1,7 +1,7 @@
-// Page lookups in larger batches than the public interface allows.
+// Page lookups and inserts in larger batches than the public interface allows.
 #pragma once
 
-#include "core/base/placement_hint.h"
+#include "core/node/page_write.h"
 #include "rackpool/page_cache.h"
 
 namespace rackpool::page_cache {
@@ -13,7 +13,9 @@ inline constexpr std::size_t kMaxLargeBatchSize = 128;
 [[nodiscard]] Status look_up_large_batch(Session& session, std::span<Lookup> lookups,
                                          PageAccess access);
 
-// As the public `insert_page`, for a page that can be fetched again.
-[[nodiscard]] Result<bool> insert_page(Session& session, Key key, Bytes page, PlacementHint hint);
+// As the public `insert_page`, for any number of `writes`, which share their round trips. After an
+// error, some of them may have been stored. `on_progress` is as in PageWriteOptions.
+[[nodiscard]] Status insert_pages(Session& session, std::span<PageWrite> writes,
+                                  const std::function<void()>& on_progress = {});
 
 }  // namespace rackpool::page_cache

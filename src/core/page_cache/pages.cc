@@ -7,7 +7,6 @@
 #include "core/node/session_state.h"
 #include "core/page_cache/page_batch.h"
 #include "core/page_cache/page_pins.h"
-#include "core/page_cache/source_pages.h"
 #include "rackpool/page_cache.h"
 
 namespace rackpool::page_cache {
@@ -59,33 +58,6 @@ Result<std::size_t> read_page(Session& session, Key key, std::size_t offset, Mut
   RACKPOOL_TRY(look_up_pages(session, {&lookup, 1}, PageAccess::read));
   RACKPOOL_TRY(lookup.result);
   return lookup.result->size;
-}
-
-Result<bool> insert_page(Session& session, Key key, Bytes page) {
-  return store_page(session, key, page, true);
-}
-
-Result<bool> insert_page(Session& session, Key key, Bytes page, PlacementHint hint) {
-  return store_page(session, key, page, true, hint);
-}
-
-Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait, PlacementHint hint) {
-  RACKPOOL_TRY(Access::get_state(session).check_process());
-  detail::SessionState& state = Access::get_state(session);
-  const LoadMonitor::Transfer transfer(state.get_member().load_monitor);
-  state.get_member().load_monitor.wait_for_probe();
-  const SectionStack::PacedCall call(state.get_sections());
-  // Page space returns only with its whole segment, so a duplicate is not even allocated.
-  RACKPOOL_ASSIGN(is_present, contains_page(session, key));
-  if (is_present) return false;
-  std::optional<SectionGuard> section;
-  if (RACKPOOL_MUTANT(insert_page_inside_section)) section.emplace(state.get_sections());
-  Result<Version> version = state.get_writer().insert_page(key, page, may_wait, hint);
-  if (has_error(version, ErrorCode::conflict)) return false;
-  // A second insert of the same bytes is harmless, so the caller need not know the outcome.
-  if (has_error(version, ErrorCode::outcome_unknown)) version.error().code = ErrorCode::fenced;
-  RACKPOOL_TRY(version);
-  return true;
 }
 
 Result<bool> contains_page(Session& session, Key key) {

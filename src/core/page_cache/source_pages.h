@@ -6,14 +6,12 @@
 #include <string>
 #include <vector>
 
-#include "core/base/placement_hint.h"
 #include "rackpool/page_cache.h"
 
 namespace rackpool::page_cache {
 
 // As insert_page, but it waits for space only if `may_wait`.
-[[nodiscard]] Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait,
-                                      PlacementHint hint = {});
+[[nodiscard]] Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait);
 
 // Bytes of a source, in private memory.
 struct LoadedRange {

@@ -89,24 +89,47 @@ void PageUsage::initialize_segment(SegmentId segment, std::uint64_t page_segment
 
 // The load history is lossy and direct-mapped. An entry is a fingerprint under the clock, which
 // counts the page segments that the rack has claimed. Every load consults it, in the round trip
-// that loads the usage word.
-void PageUsage::report_insert(PoolRange block, std::uint64_t key_hash) {
-  const std::uint64_t entry_index = reduce_to_range(
-      key_hash, layout_.get_segment_count() * layout_.load_history_entries_per_segment);
-  std::array<WordOperation, 3> loads{
-      {{.offset = layout_.get_usage_offset(layout_.get_segment_id(block.offset))},
-       {.offset = layout_.load_history},
-       {.offset = layout_.load_history + kLineBytes + entry_index * kWordBytes}}};
-  port_.execute(loads);
-  const auto& [usage, clock, previous_entry] = loads;
-  const std::uint64_t entry = clock.result << 32 | static_cast<std::uint32_t>(key_hash);
-  if (is_history_sample(block)) {
-    static_cast<void>(port_.compare_exchange(previous_entry.offset, previous_entry.result, entry));
+// that loads the usage words.
+void PageUsage::report_inserts(std::span<const Insert> inserts) {
+  const auto get_usage_offset = [&](const Insert& insert) {
+    return layout_.get_usage_offset(layout_.get_segment_id(insert.block.offset));
+  };
+  // Each segment's usage word, the clock, and each page's entry.
+  ArenaVector<WordOperation> loads;
+  for (const Insert& insert : inserts) {
+    if (std::ranges::count(loads, get_usage_offset(insert), &WordOperation::offset) == 0)
+      loads.push_back({.offset = get_usage_offset(insert)});
   }
-  const std::uint64_t reused_bit = is_reload(previous_entry.result, entry) ? kReusedBit : 0;
-  update_word(usage.offset, usage.result, [&, epoch = get_epoch()](std::uint64_t word) {
-    return (word & kFlagMask) | reused_bit | std::max(epoch, get_use_epoch(word));
-  });
+  const std::size_t segment_count = loads.size();
+  loads.push_back({.offset = layout_.load_history});
+  for (const Insert& insert : inserts) {
+    const std::uint64_t entry_index = reduce_to_range(
+        insert.key_hash, layout_.get_segment_count() * layout_.load_history_entries_per_segment);
+    loads.push_back({.offset = layout_.load_history + kLineBytes + entry_index * kWordBytes});
+  }
+  port_.execute_by_shard(loads);
+
+  ArenaVector<WordOperation> entry_changes;
+  ArenaVector<PoolOffset> reused_offsets;
+  for (std::size_t index = 0; index < inserts.size(); ++index) {
+    const Insert& insert = inserts[index];
+    const WordOperation& previous_entry = loads[segment_count + 1 + index];
+    const std::uint64_t entry =
+        loads[segment_count].result << 32 | static_cast<std::uint32_t>(insert.key_hash);
+    if (is_history_sample(insert.block)) {
+      entry_changes.push_back({WordOperation::Kind::compare_exchange, previous_entry.offset, entry,
+                               previous_entry.result});
+    }
+    if (is_reload(previous_entry.result, entry)) reused_offsets.push_back(get_usage_offset(insert));
+  }
+  if (!entry_changes.empty()) port_.execute(entry_changes);
+  for (const WordOperation& usage : std::span(loads).first(segment_count)) {
+    const std::uint64_t reused_bit =
+        std::ranges::count(reused_offsets, usage.offset) != 0 ? kReusedBit : 0;
+    update_word(usage.offset, usage.result, [&, epoch = get_epoch()](std::uint64_t word) {
+      return (word & kFlagMask) | reused_bit | std::max(epoch, get_use_epoch(word));
+    });
+  }
 }
 
 // Samples are evenly spaced in the pool, so that the entries span twice its size and every segment

@@ -25,6 +25,11 @@ namespace rackpool {
 // Thread-safe.
 class PageUsage {
  public:
+  struct Insert {
+    PoolRange block;
+    std::uint64_t key_hash;
+  };
+
   // `request_flush` must lead to a call of `flush_hits` on another thread.
   PageUsage(Port& port, const Layout& layout, Runtime& runtime, const SectionTable& sections,
             std::function<void()> request_flush);
@@ -32,8 +37,8 @@ class PageUsage {
   // This node has claimed `segment` for pages and has not stored into it yet. The pool has about
   // `page_segment_count` others.
   void initialize_segment(SegmentId segment, std::uint64_t page_segment_count);
-  // A page with this key hash is about to be published in `block`.
-  void report_insert(PoolRange block, std::uint64_t key_hash);
+  // These pages are about to be published. It updates each segment once.
+  void report_inserts(std::span<const Insert> inserts);
   // Loads each usage word at most once per correlation period, and changes it less often. Over a
   // network, it leaves those round trips to `flush_hits`.
   void report_hits(std::span<const SegmentId> segments);

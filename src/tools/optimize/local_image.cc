@@ -71,15 +71,15 @@ Status LocalImage::Layer::build_table(const registry::Layer& layer,
                                       image::WorkerPool& workers) {
   RACKPOOL_TRY(table_file.create_file());
   const Bytes stream = stream_file.get_bytes();
-  RACKPOOL_TRY(image::load_layer(
-      {.blob = {layer.diff_id, stream.size(), layer.blob.media_type},
-       .stream_blob = [&](const registry::BlobSink& sink,
-                          const std::stop_token&) { return sink(stream); },
-       .store_page = [](const image::Digest&, Bytes, image::SpanIndex) { return Status{}; },
-       .table_descriptor = table_file.get_descriptor(),
-       .checkpoint_interval_bytes = limits.max_layer_bytes,
-       .limits = limits},
-      workers));
+  RACKPOOL_TRY(
+      image::load_layer({.blob = {layer.diff_id, stream.size(), layer.blob.media_type},
+                         .stream_blob = [&](const registry::BlobSink& sink,
+                                            const std::stop_token&) { return sink(stream); },
+                         .store_pages = [](std::span<const image::CutPage>) { return Status{}; },
+                         .table_descriptor = table_file.get_descriptor(),
+                         .checkpoint_interval_bytes = limits.max_layer_bytes,
+                         .limits = limits},
+                        workers));
   RACKPOOL_TRY(table_file.map_bytes());
   RACKPOOL_ASSIGN(stream_table, image::LayerTable::parse(table_file.get_bytes()));
   if (stream_table.summary.compression != image::Compression::none)

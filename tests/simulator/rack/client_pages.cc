@@ -88,8 +88,13 @@ void Client::change_pages(std::uint32_t source_index) {
     const PlacementHint hint = world_.configuration.has_single_copies && choice < 35
                                    ? PlacementHint(choice % 3)
                                    : std::nullopt;
-    check_call("insert_page", [&] { return page_cache::insert_page(*session_, key, page, hint); },
-               {ErrorCode::full});
+    PageWrite write{key, page, hint};
+    const auto insert_page = [&] {
+      return page_cache::insert_pages(*session_, {&write, 1}).and_then([&] {
+        return write.result;
+      });
+    };
+    check_call("insert_page", insert_page, {ErrorCode::full});
   } else if (choice < 75) {
     if (check_call("read_page", [&] { return page_cache::read_page(*session_, key, 0, page); },
                    {ErrorCode::not_found})) {

@@ -49,6 +49,11 @@ class LoadLimiter {
   // for another node's load.
   [[nodiscard]] std::unique_ptr<Permit> wait_for_permit(const std::string& tenant,
                                                         const std::stop_token& stop_token);
+  // Returns how many shared permits are in use.
+  [[nodiscard]] std::size_t get_shared_count() {
+    const std::lock_guard lock(mutex_);
+    return shared_count_;
+  }
 
  private:
   struct Waiter {

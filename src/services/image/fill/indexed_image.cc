@@ -6,7 +6,6 @@
 #include "services/image/fill/fetch_control.h"
 #include "services/image/fill/provisional_layer.h"
 #include "services/image/start_index/discovery.h"
-#include "services/image/storage/page_inserter.h"
 
 namespace rackpool::image {
 namespace {
@@ -121,10 +120,12 @@ class IndexOpener {
                        record_.reference.repository, record_.keychain, statement.tables,
                        context_.count_registry_bytes(record_, append_bytes), control_.stop_token,
                        /*retries_mirrors=*/false)));
-      PageInserter inserter(context_.pool);
+      std::vector<PageWrite> writes;
       for (std::size_t index = 0; index < page_names.size(); ++index)
-        RACKPOOL_TRY(inserter.add_page(page_names[index], get_page(index)));
-      return inserter.finish().map([](std::uint64_t) {});
+        writes.push_back({make_shared_key(page_names[index]), get_page(index)});
+      RACKPOOL_ASSIGN(refused_count, context_.pool.insert_pages(writes, report_progress));
+      context_.uncached_page_count += refused_count;
+      return {};
     };
     RACKPOOL_TRY(
         context_.pool.run_single_flight({.name = name,

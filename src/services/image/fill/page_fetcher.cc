@@ -1,8 +1,11 @@
 #include "services/image/fill/page_fetcher.h"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 
 #include "core/base/parallel.h"
+#include "services/image/storage/page_batcher.h"
 
 namespace rackpool::image {
 namespace {
@@ -15,6 +18,8 @@ constexpr unsigned kConnectionsPerCore = 4;
 constexpr std::uint64_t kPackRequestBytes = 2 << 20;
 constexpr std::uint64_t kMinRunBytes = 1 << 20;
 constexpr std::uint64_t kMaxRunBytes = 8 << 20;
+// Each connection inserts one batch of pages while it decodes the next.
+constexpr std::size_t kInsertBatchBytes = 2 << 20;
 // Added to the estimate of where a page ends in the blob. A short request costs a round trip.
 constexpr std::uint64_t kEstimateMarginBytes = 16 << 10;
 // A layer is rebuilt if that downloads at most this share of its blob. A full download has the
@@ -94,11 +99,12 @@ Result<std::set<std::size_t>> PageFetcher::reuse_pages(const DigestSet& tenant_p
       pages.push_back(page);
     }
     RACKPOOL_ASSIGN(is_resident, context_.pool.find_resident_pages(pages));
+    std::vector<PageId> resident_pages;
     for (std::size_t index = 0; index < pages.size(); ++index) {
-      if (!is_resident[index]) continue;
-      protect_page(pages[index]);
-      receipts_.record_page({layer_index, page_indexes[index]});
+      if (is_resident[index]) resident_pages.push_back({layer_index, page_indexes[index]});
     }
+    protect_pages(resident_pages);
+    RACKPOOL_TRY(record_pages(resident_pages));
     std::uint64_t download_bytes = 0;
     for (const PageRun& run : plan_missing_runs(layer_index)) {
       download_bytes +=
@@ -127,28 +133,62 @@ Result<bool> PageFetcher::read_page(PageId page, std::uint32_t offset, MutableBy
   // Every tenant has the zeros of a hole.
   const std::vector<std::byte> zeros(record.size);
   if (registry::compute_digest(zeros) != record.digest) return false;
-  RACKPOOL_TRY(store_page(page, /*is_repeated=*/false, zeros));
+  RACKPOOL_TRY(store_pages(/*is_repeated=*/false,
+                           [&](const FetchedPageSink& sink) { return sink(page, zeros); }));
   std::ranges::fill(output, std::byte{0});
   return true;
 }
 
-Status PageFetcher::store_page(PageId page, bool is_repeated, Bytes bytes) {
-  const PageRecord& record = get_page(page);
-  RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(make_content_key(record.digest), bytes));
-  if (!is_stored || is_repeated) page_buffer_.add_page(record.digest, bytes);
-  if (is_stored) protect_page(record);
-  receipts_.record_page(page);
+Status PageFetcher::store_pages(bool is_repeated,
+                                const std::function<Status(const FetchedPageSink&)>& read_pages) {
+  const auto finish_batch = [&](std::span<const PageWrite> writes,
+                                std::span<const std::uint64_t> tags) {
+    std::vector<PageId> pages;
+    std::vector<PageId> stored_pages;
+    for (std::size_t index = 0; index < writes.size(); ++index) {
+      const PageWrite& write = writes[index];
+      const PageId page =
+          pages.emplace_back(tags[index] >> 32, static_cast<std::uint32_t>(tags[index]));
+      if (write.result) stored_pages.push_back(page);
+      if (!write.result || is_repeated) page_buffer_.add_page(get_page(page).digest, write.bytes);
+    }
+    context_.uncached_page_count += pages.size() - stored_pages.size();
+    protect_pages(stored_pages);
+    return record_pages(pages);
+  };
+  PageBatcher batcher(
+      context_.pool,
+      {.on_batch = finish_batch, .max_batch_bytes = kInsertBatchBytes, .thread_count = 1});
+  RACKPOOL_TRY(read_pages([&](PageId page, Bytes bytes) {
+    return batcher.add_page(make_content_key(get_page(page).digest).name, bytes,
+                            page.layer_index << 32 | page.page_index);
+  }));
+  return batcher.finish().map([](std::uint64_t) {});
+}
+
+Status PageFetcher::record_pages(std::span<const PageId> pages) {
+  RACKPOOL_ASSIGN(refused_count, receipts_.record_pages(pages));
+  context_.uncached_page_count += refused_count;
   return {};
 }
 
 // Until the protector has the chain, the fill would count as a scan and evict its own pages.
-void PageFetcher::protect_page(const PageRecord& page) {
-  if (DigestHash()(page.digest) % kProtectionSamplePeriod != 0) return;
+void PageFetcher::protect_pages(std::span<const PageId> pages) {
   const std::uint64_t quota_bytes = context_.get_protected_quota_bytes();
-  const std::uint64_t total_bytes = protected_bytes_ += page.size;
-  if (quota_bytes != 0 && total_bytes * kProtectionSamplePeriod > quota_bytes) return;
-  std::ignore = context_.pool.protect_pages(std::array{make_content_key(page.digest)},
-                                            context_.options.protection_interval, use_age_);
+  std::vector<Key> keys;
+  for (const PageId page : pages) {
+    const PageRecord& record = get_page(page);
+    if (DigestHash()(record.digest) % kProtectionSamplePeriod != 0) continue;
+    const std::uint64_t total_bytes = protected_bytes_ += record.size;
+    if (quota_bytes != 0 && total_bytes * kProtectionSamplePeriod > quota_bytes) break;
+    keys.push_back(make_content_key(record.digest));
+  }
+  if (keys.empty()) return;
+  if (const auto count =
+          context_.pool.protect_pages(keys, context_.options.protection_interval, use_age_);
+      !count) {
+    spdlog::debug("cannot protect {} pages of a fill: {}", keys.size(), count.error().describe());
+  }
 }
 
 Status PageFetcher::fetch_range(const registry::Descriptor& blob, registry::ByteRange range,
@@ -245,7 +285,7 @@ Status PageFetcher::fetch_frames(std::span<const PackFrame> frames, const FetchC
   const std::uint64_t offset = frames.front().range.offset;
   const std::uint64_t length = frames.back().range.offset + frames.back().range.length - offset;
   std::vector<std::byte> frame_bytes;
-  const auto decode_frames = [&](Bytes bytes) -> Status {
+  const auto decode_frames = [&](const FetchedPageSink& sink, Bytes bytes) -> Status {
     while (!bytes.empty()) {
       const PackFrame& frame = frames.front();
       const Bytes part =
@@ -253,17 +293,20 @@ Status PageFetcher::fetch_frames(std::span<const PackFrame> frames, const FetchC
       frame_bytes.insert(frame_bytes.end(), part.begin(), part.end());
       bytes = bytes.subspan(part.size());
       if (frame_bytes.size() < frame.range.length) break;
-      RACKPOOL_TRY(decode_pack_frame(
-          frame, frame_bytes, image_->tables.at(frame.layer_index).table.shared.pages,
-          [&](std::uint32_t page_index, Bytes page) {
-            return store_page({frame.layer_index, page_index}, /*is_repeated=*/false, page);
-          }));
+      RACKPOOL_TRY(decode_pack_frame(frame, frame_bytes,
+                                     image_->tables.at(frame.layer_index).table.shared.pages,
+                                     [&](std::uint32_t page_index, Bytes page) {
+                                       return sink({frame.layer_index, page_index}, page);
+                                     }));
       frame_bytes.clear();
       frames = frames.subspan(1);
     }
     return {};
   };
-  return fetch_range(image_->index.statement.pack, {offset, length}, decode_frames, control);
+  return store_pages(/*is_repeated=*/false, [&](const FetchedPageSink& sink) {
+    return fetch_range(image_->index.statement.pack, {offset, length},
+                       std::bind_front(decode_frames, std::cref(sink)), control);
+  });
 }
 
 PageFetcher::PageRun PageFetcher::plan_run(std::size_t layer_index,
@@ -405,16 +448,19 @@ Status PageFetcher::fetch_run(const PageRun& run, const FetchControl& control) {
     return fetch_range(blob, range, spool_and_forward, control);
   };
   MemoryBudget::Charge charge(context_.refetch_memory_budget, record_->tenant);
-  Status status = reader.read_pages(
-      {run.range, run.blob_end, get_window}, fetch_blob_range,
-      [&](std::uint32_t page_index, Bytes page) {
-        return store_page({run.layer_index, page_index}, run.is_repeated, page);
-      },
-      [&](std::uint64_t size) {
-        return check_not_stopped(control.stop_token).and_then([&] {
-          return charge.charge_memory(size);
-        });
-      });
+  const auto charge_memory = [&](std::uint64_t size) {
+    return check_not_stopped(control.stop_token).and_then([&] {
+      return charge.charge_memory(size);
+    });
+  };
+  Status status = store_pages(run.is_repeated, [&](const FetchedPageSink& sink) {
+    return reader.read_pages(
+        {run.range, run.blob_end, get_window}, fetch_blob_range,
+        [&](std::uint32_t page_index, Bytes page) {
+          return sink({run.layer_index, page_index}, page);
+        },
+        charge_memory);
+  });
   window_stop_source.request_stop();
   // The reader requests nothing for a run without pages.
   const std::uint64_t blob_end = std::min(run.blob_end, blob.size);

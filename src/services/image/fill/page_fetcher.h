@@ -52,6 +52,8 @@ class PageFetcher {
                                                 const FetchControl& control);
 
  private:
+  using FetchedPageSink = std::function<Status(PageId, Bytes)>;
+
   // One request for consecutive pages of a layer.
   struct PageRun {
     std::size_t layer_index = 0;
@@ -73,8 +75,11 @@ class PageFetcher {
   [[nodiscard]] Status fetch_frames(std::span<const PackFrame> frames, const FetchControl& control);
   [[nodiscard]] Status fetch_range(const registry::Descriptor& blob, registry::ByteRange range,
                                    const registry::BlobSink& sink, const FetchControl& control);
-  [[nodiscard]] Status store_page(PageId page, bool is_repeated, Bytes bytes);
-  void protect_page(const PageRecord& page);
+  // Stores the pages that `read_pages` passes to its argument.
+  [[nodiscard]] Status store_pages(bool is_repeated,
+                                   const std::function<Status(const FetchedPageSink&)>& read_pages);
+  void protect_pages(std::span<const PageId> pages);
+  [[nodiscard]] Status record_pages(std::span<const PageId> pages);
   [[nodiscard]] const PageRecord& get_page(PageId page) const;
 
   Context& context_;

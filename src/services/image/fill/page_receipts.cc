@@ -109,19 +109,23 @@ void PageReceipts::set_supplied(std::uint32_t digest_index) {
   if (!is_supplied_[digest_index].exchange(true)) missing_bytes_ -= page_sizes_[digest_index];
 }
 
-void PageReceipts::record_page(PageId page) {
-  set_supplied(get_digest_index(page));
-  for (Group* group : {find_pack_group(page), find_span_group(page)}) {
-    if (group != nullptr) publish_if_complete(*group);
+Result<std::uint64_t> PageReceipts::record_pages(std::span<const PageId> pages) {
+  std::vector<PageWrite> receipts;
+  for (const PageId page : pages) {
+    set_supplied(get_digest_index(page));
+    for (Group* group : {find_pack_group(page), find_span_group(page)}) {
+      if (group != nullptr && is_complete(*group) && !group->has_receipt.exchange(true))
+        receipts.push_back({make_shared_key(group->name), to_bytes("1")});
+    }
   }
+  return pool_.insert_pages(receipts);
 }
 
-void PageReceipts::publish_if_complete(Group& group) {
+bool PageReceipts::is_complete(Group& group) {
   std::size_t count = group.supplied_count;
   while (count < group.digest_indexes.size() && is_supplied_[group.digest_indexes[count]]) ++count;
   group.supplied_count = count;
-  if (count == group.digest_indexes.size() && !group.has_receipt.exchange(true))
-    std::ignore = pool_.insert_page(make_shared_key(group.name), to_bytes("1"));
+  return count == group.digest_indexes.size();
 }
 
 }  // namespace rackpool::image

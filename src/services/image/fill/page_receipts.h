@@ -49,7 +49,8 @@ class PageReceipts {
   void read_all_receipts();
 
   // The caller has established rule 1 or 2, and has offered the page to the pool.
-  void record_page(PageId page);
+  // Returns how many receipts the pool has refused.
+  [[nodiscard]] Result<std::uint64_t> record_pages(std::span<const PageId> pages);
 
   // These two return null if the page has no such group.
   [[nodiscard]] Group* find_span_group(PageId page) const;
@@ -68,7 +69,7 @@ class PageReceipts {
   }
   void add_span_groups(const std::string& name, std::size_t layer_index, const IndexTable& table);
   void set_supplied(std::uint32_t digest_index);
-  void publish_if_complete(Group& group);
+  [[nodiscard]] bool is_complete(Group& group);
 
   PoolAccess& pool_;
   std::deque<Group> groups_;

@@ -116,21 +116,24 @@ Result<OpenLayer> load_rebuilt_stream(Context& context, const ImageRecord& recor
       return permit->charge_memory(table_bytes + memory.decoder_window_bytes + headers.size());
     });
   };
+  const auto store_pages = [&](std::span<const CutPage> pages) {
+    std::vector<PageWrite> writes;
+    for (const CutPage& page : pages) writes.push_back({make_content_key(page.digest), page.bytes});
+    return context.pool.insert_pages(writes, control.report_progress)
+        .map([&](std::uint64_t refused_count) { context.uncached_page_count += refused_count; });
+  };
   const FileDescriptor file(::memfd_create("table", MFD_CLOEXEC));
   if (!file) return make_system_error("cannot create a memory file");
   WorkerPool workers(std::clamp(std::thread::hardware_concurrency(), 1U, kMaxWorkerCount));
-  RACKPOOL_TRY(load_layer(
-      {.blob = {layer.diff_id, index_table.summary.stream_bytes},
-       .stream_blob = stream_layer,
-       .store_page =
-           [&](const Digest& digest, Bytes page, SpanIndex) {
-             return context.pool.insert_page(make_content_key(digest), page).map([](bool) {});
-           },
-       .table_descriptor = file.get(),
-       .checkpoint_interval_bytes = limits.max_layer_bytes,
-       .limits = limits,
-       .check_memory = check_memory},
-      workers));
+  RACKPOOL_TRY(load_layer({.blob = {layer.diff_id, index_table.summary.stream_bytes},
+                           .stream_blob = stream_layer,
+                           .store_pages = store_pages,
+                           .batch_limits = choose_batch_limits(context, *permit),
+                           .table_descriptor = file.get(),
+                           .checkpoint_interval_bytes = limits.max_layer_bytes,
+                           .limits = limits,
+                           .check_memory = check_memory},
+                          workers));
   return TableReader::open(file.get()).and_then(OpenLayer::read);
 }
 

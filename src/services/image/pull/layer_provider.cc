@@ -17,9 +17,12 @@ using namespace std::chrono_literals;
 
 constexpr Duration kProgressInterval = 100ms;
 constexpr unsigned kMaxWorkerCount = 16;
-// Their stores wait for the network, whatever the core count. See
-// journal/decisions/tcp-separate-machines.md.
-constexpr unsigned kRemotePoolWorkerCount = 48;
+// Over a network, a batch of pages takes about 20 round trips whatever its size. The loads of a
+// node share kRemoteBatchCount batches, but each has at least kMinRemoteBatchCount. See
+// journal/decisions/batched-page-inserts.md.
+constexpr std::size_t kRemoteBatchBytes = 8 << 20;
+constexpr unsigned kRemoteBatchCount = 12;
+constexpr unsigned kMinRemoteBatchCount = 4;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
 // How long a load from another repository may make no progress before a waiter uses its own.
 constexpr Duration kSourceStallTimeout = 3s;
@@ -73,6 +76,15 @@ Result<std::optional<OpenLayer>> find_layer_table(Context& context, const ImageL
   }
 }
 
+PageBatchLimits choose_batch_limits(Context& context, const LoadLimiter::Permit& permit) {
+  if (!permit.is_shared() || !context.pool.get_properties().has_network_latency) return {};
+  const auto get_max_pending_count = [&limiter = context.load_limiter] {
+    return std::max<std::size_t>(kRemoteBatchCount / limiter.get_shared_count(),
+                                 kMinRemoteBatchCount);
+  };
+  return {kRemoteBatchBytes, get_max_pending_count};
+}
+
 LayerProvider::LayerProvider(Context& context, const ImageRecord& record,
                              const std::stop_token& stop_token, bool is_for_start,
                              bool retries_mirrors)
@@ -81,9 +93,8 @@ LayerProvider::LayerProvider(Context& context, const ImageRecord& record,
       is_for_start_(is_for_start),
       retries_mirrors_(retries_mirrors),
       stop_source_(context.stop_source.get_token(), stop_token),
-      workers_(context.pool.get_properties().has_network_latency
-                   ? kRemotePoolWorkerCount
-                   : std::clamp(std::thread::hardware_concurrency(), 1U, kMaxWorkerCount)) {}
+      workers_(std::clamp(std::thread::hardware_concurrency(), 1U, kMaxWorkerCount) +
+               (context.pool.get_properties().has_network_latency ? kRemoteBatchCount : 0)) {}
 
 Result<ProvidedLayers> LayerProvider::provide_layers(const ProgressCallback& on_progress) {
   RACKPOOL_ASSIGN(missing_jobs, find_missing_layers());
@@ -375,9 +386,9 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
     return stream_blob(layer, count_bytes, *selection, stop_token);
   };
   const std::uint64_t layer_hash = hash_text(layer.blob.digest.to_string(), 0);
-  const auto store_and_report = [&](const Digest& digest, Bytes page, SpanIndex span) {
+  const auto store_and_report = [&](std::span<const CutPage> pages) {
     permits.report_progress();
-    return store_page(digest, page, context_.options.make_placement_hint(layer_hash, span));
+    return store_pages(pages, layer_hash, permits.report_progress);
   };
   // The limit on listings follows the bytes that have arrived, because a manifest can claim any
   // sizes. That on page records cannot: a tiny layer with a large hole may load before the others.
@@ -401,7 +412,8 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
   const auto write_table = [&](registry::EndpointSelection* selection, int descriptor) {
     return load_layer({.blob = layer.blob,
                        .stream_blob = std::bind_front(stream_and_report, selection),
-                       .store_page = store_and_report,
+                       .store_pages = store_and_report,
+                       .batch_limits = choose_batch_limits(context_, permits.node_permit),
                        .table_descriptor = descriptor,
                        .checkpoint_interval_bytes = context_.options.checkpoint_interval_bytes,
                        .inflate_in_parallel =
@@ -456,23 +468,38 @@ Status LayerProvider::stream_blob(const ImageLayer& layer, const registry::BlobS
                                 " does not serve this layer: ", status.error().describe()));
 }
 
-Status LayerProvider::store_page(const Digest& digest, Bytes page, PlacementHint hint) {
+Status LayerProvider::store_pages(std::span<const CutPage> pages, std::uint64_t layer_hash,
+                                  const std::function<void()>& on_progress) {
   RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));
-  RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(make_content_key(digest), page, hint));
-  uncached_page_count_ += is_stored ? 0 : 1;
-  context_.uncached_page_count += is_stored ? 0 : 1;
-  sample_pages(std::array{PageRecord{digest, static_cast<std::uint32_t>(page.size())}});
+  std::vector<PageWrite> writes;
+  std::vector<PageRecord> records;
+  for (const CutPage& page : pages) {
+    writes.push_back({make_content_key(page.digest), page.bytes,
+                      context_.options.make_placement_hint(layer_hash, page.span)});
+    records.push_back({page.digest, static_cast<std::uint32_t>(page.bytes.size())});
+  }
+  RACKPOOL_ASSIGN(refused_count, context_.pool.insert_pages(writes, on_progress));
+  uncached_page_count_ += refused_count;
+  context_.uncached_page_count += refused_count;
+  sample_pages(records, writes);
   return {};
 }
 
-void LayerProvider::sample_pages(std::span<const PageRecord> pages) {
+void LayerProvider::sample_pages(std::span<const PageRecord> pages,
+                                 std::span<const PageWrite> writes) {
+  if (!is_for_start_) return;
   const std::uint64_t quota_bytes = context_.get_protected_quota_bytes();
   std::vector<Digest> digests;
-  for (const PageRecord& page : pages) {
-    if (!is_for_start_ || DigestHash()(page.digest) % kProtectionSamplePeriod != 0) continue;
+  std::set<SegmentId> segments;
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    const PageRecord& page = pages[index];
+    if (DigestHash()(page.digest) % kProtectionSamplePeriod != 0) continue;
     const std::lock_guard lock(sample_mutex_);
     sampled_bytes_ += page.size;
     if (quota_bytes != 0 && sampled_bytes_ * kProtectionSamplePeriod > quota_bytes) break;
+    // One page protects its whole segment.
+    const std::optional<SegmentId> segment = writes.empty() ? std::nullopt : writes[index].segment;
+    if (segment && !segments.insert(*segment).second) continue;
     digests.push_back(sampled_pages_.emplace_back(page.digest));
   }
   if (!digests.empty()) protect_pages(digests);

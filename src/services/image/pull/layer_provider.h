@@ -4,6 +4,7 @@
 #include "services/image/catalog/context.h"
 #include "services/image/pull/access_checks.h"
 #include "services/image/pull/layer_proofs.h"
+#include "services/image/unpack/page_cutter.h"
 #include "services/support/channel.h"
 
 namespace rackpool::image {
@@ -32,6 +33,10 @@ struct OpenLayer {
 [[nodiscard]] Result<std::optional<OpenLayer>> find_layer_table(Context& context,
                                                                 const ImageLayer& layer,
                                                                 bool may_use_memory = false);
+
+// For a layer load that holds `permit`.
+[[nodiscard]] PageBatchLimits choose_batch_limits(Context& context,
+                                                  const LoadLimiter::Permit& permit);
 
 // Whether a pull would refuse an image with `status`, whatever its credentials are.
 [[nodiscard]] inline bool is_invalid_image(const Status& status) {
@@ -122,9 +127,11 @@ class LayerProvider {
   [[nodiscard]] Status stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
                                    registry::EndpointSelection& selection,
                                    const std::stop_token& stop_token);
-  [[nodiscard]] Status store_page(const Digest& digest, Bytes page, PlacementHint hint);
-  // Protects a sample of `pages` for the rest of a load for a start.
-  void sample_pages(std::span<const PageRecord> pages);
+  [[nodiscard]] Status store_pages(std::span<const CutPage> pages, std::uint64_t layer_hash,
+                                   const std::function<void()>& on_progress);
+  // Protects a sample of `pages` for the rest of a load for a start. `writes` is empty, or has the
+  // write of each page.
+  void sample_pages(std::span<const PageRecord> pages, std::span<const PageWrite> writes = {});
   void sample_cached_layers();
   void protect_pages(std::span<const Digest> digests);
   void report_jobs(const ProgressCallback& on_progress) const;

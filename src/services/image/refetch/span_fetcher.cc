@@ -9,7 +9,7 @@
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 #include "services/image/format/erofs_format.h"
-#include "services/image/storage/page_inserter.h"
+#include "services/image/storage/page_batcher.h"
 
 namespace rackpool::image {
 namespace {
@@ -194,25 +194,30 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
     return request.fetch_range(
         range, [&](Bytes bytes) { return on_progress().and_then([&] { return sink(bytes); }); });
   };
-  const auto keep_refused_page = [this](std::uint32_t page_index, Bytes page,
-                                        InsertOutcome outcome) {
-    is_insert_pending_[page_index] = outcome == InsertOutcome::degraded;
-    if (!spill_page(page_index, page)) page_buffer_.add_page(get_pages()[page_index].digest, page);
+  const auto keep_refused_pages = [this](std::span<const PageWrite> writes,
+                                         std::span<const std::uint64_t> page_indexes) {
+    for (std::size_t index = 0; index < writes.size(); ++index) {
+      const PageWrite& write = writes[index];
+      const auto page_index = static_cast<std::uint32_t>(page_indexes[index]);
+      if (write.result) continue;
+      is_insert_pending_[page_index] = get_insert_outcome(write) == InsertOutcome::degraded;
+      if (!spill_page(page_index, write.bytes))
+        page_buffer_.add_page(get_pages()[page_index].digest, write.bytes);
+    }
+    return Status{};
   };
   const bool is_one_span = layer_.table.summary.compression == Compression::zstd;
-  PageInserter inserter(context_.pool, context_.options.make_placement_hint(
-                                           get_table_checksum(),
-                                           is_one_span ? std::nullopt : std::optional(span_index)));
+  const PlacementHint hint = context_.options.make_placement_hint(
+      get_table_checksum(), is_one_span ? std::nullopt : std::optional(span_index));
+  PageBatcher batcher(context_.pool, {.hint = hint, .on_batch = keep_refused_pages});
   const auto store_page = [&](std::uint32_t page_index, Bytes page) -> Status {
     const Digest& digest = get_pages()[page_index].digest;
     is_spilling = is_spilling && spill_page(page_index, page);
     // The pool may accept a page and then drop it for a later one, as in the previous fetch.
     if (is_repeated && !is_spilling) page_buffer_.add_page(digest, page);
     request.on_page(digest, page);
-    if (should_insert || !is_spilling || page_index == request.page_index) {
-      return inserter.add_page(make_content_key(digest).name, page,
-                               std::bind_front(keep_refused_page, page_index));
-    }
+    if (should_insert || !is_spilling || page_index == request.page_index)
+      return batcher.add_page(make_content_key(digest).name, page, page_index);
     is_insert_pending_[page_index] = true;
     return {};
   };
@@ -220,7 +225,7 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
   MemoryBudget::Charge window(context_.refetch_memory_budget, request.tenant);
   RACKPOOL_TRY(reader_.read_span(span_index, fetch_range, store_page,
                                  [&](std::uint64_t size) { return window.charge_memory(size); }));
-  RACKPOOL_ASSIGN(uncached_count, inserter.finish());
+  RACKPOOL_ASSIGN(uncached_count, batcher.finish());
   context_.uncached_page_count += uncached_count;
   lock.lock();
   fetch_times_[span_index] = Clock::now();

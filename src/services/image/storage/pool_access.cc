@@ -5,7 +5,6 @@
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "core/base/waiting.h"
-#include "core/page_cache/page_batch.h"
 #include "core/page_cache/single_flight.h"
 
 namespace rackpool::image {
@@ -180,17 +179,31 @@ Result<std::vector<bool>> PoolAccess::find_resident_pages(std::span<const PageRe
   return is_resident;
 }
 
-Result<InsertOutcome> PoolAccess::try_insert_page(Key key, Bytes page, PlacementHint hint) {
-  const Result<bool> has_run = run_unless_degraded([&](Session& session) {
-    return page_cache::insert_page(session, key, page, hint).map([](bool) {});
-  });
-  if (has_error(has_run, ErrorCode::full)) return InsertOutcome::pool_full;
-  RACKPOOL_TRY(has_run);
-  return *has_run ? InsertOutcome::stored : InsertOutcome::degraded;
+InsertOutcome get_insert_outcome(const PageWrite& write) {
+  if (write.result) return InsertOutcome::stored;
+  return has_error(write.result, ErrorCode::full) ? InsertOutcome::pool_full
+                                                  : InsertOutcome::degraded;
 }
 
-Result<bool> PoolAccess::insert_page(Key key, Bytes page, PlacementHint hint) {
-  RACKPOOL_ASSIGN(outcome, try_insert_page(key, page, hint));
+Result<std::uint64_t> PoolAccess::insert_pages(std::span<PageWrite> writes,
+                                               const std::function<void()>& on_progress) {
+  if (writes.empty()) return 0;
+  RACKPOOL_ASSIGN(has_run, run_unless_degraded([&](Session& session) {
+                    return page_cache::insert_pages(session, writes, on_progress);
+                  }));
+  if (!has_run) {
+    for (PageWrite& write : writes) write.result = make_error(ErrorCode::unavailable);
+  }
+  return std::ranges::count_if(writes, [](const PageWrite& write) { return !write.result; });
+}
+
+Result<InsertOutcome> PoolAccess::try_insert_page(Key key, Bytes page) {
+  PageWrite write{key, page};
+  return insert_pages({&write, 1}).map([&](std::uint64_t) { return get_insert_outcome(write); });
+}
+
+Result<bool> PoolAccess::insert_page(Key key, Bytes page) {
+  RACKPOOL_ASSIGN(outcome, try_insert_page(key, page));
   return outcome == InsertOutcome::stored;
 }
 

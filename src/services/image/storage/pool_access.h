@@ -14,9 +14,9 @@
 #include <unordered_set>
 #include <vector>
 
-#include "core/base/placement_hint.h"
 #include "core/base/runtime.h"
 #include "core/page_cache/link_watchdog.h"
+#include "core/page_cache/page_batch.h"
 #include "core/page_cache/pool_properties.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
@@ -72,6 +72,9 @@ class CombinedStopSource {
 
 enum class InsertOutcome { stored, pool_full, degraded };
 
+// Of a write that PoolAccess::insert_pages has performed.
+[[nodiscard]] InsertOutcome get_insert_outcome(const PageWrite& write);
+
 // Thread-safe.
 class PoolAccess {
  public:
@@ -97,9 +100,12 @@ class PoolAccess {
   // Fills `output` from `offset` and returns true, unless the page is absent. For polling: it
   // counts as neither a hit nor a miss.
   [[nodiscard]] Result<bool> probe_page(Key key, std::size_t offset, MutableBytes output);
-  [[nodiscard]] Result<InsertOutcome> try_insert_page(Key key, Bytes page, PlacementHint hint = {});
+  // As page_cache::insert_pages. Returns how many pages the pool has refused.
+  [[nodiscard]] Result<std::uint64_t> insert_pages(std::span<PageWrite> writes,
+                                                   const std::function<void()>& on_progress = {});
+  [[nodiscard]] Result<InsertOutcome> try_insert_page(Key key, Bytes page);
   // Returns false if the pool is full.
-  [[nodiscard]] Result<bool> insert_page(Key key, Bytes page, PlacementHint hint = {});
+  [[nodiscard]] Result<bool> insert_page(Key key, Bytes page);
   // Returns false if the pool is full. For a key whose page may be obsolete.
   [[nodiscard]] Result<bool> replace_page(Key key, Bytes page);
 

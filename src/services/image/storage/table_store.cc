@@ -8,7 +8,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
-#include "services/image/storage/page_inserter.h"
+#include "services/image/storage/page_batcher.h"
 #include "services/support/file_replacement.h"
 
 namespace rackpool::image {
@@ -216,11 +216,11 @@ Result<TablePointer> TableStore::open_table(const std::string& name, int descrip
 
 Status TableStore::publish_table(const std::string& name, const TablePointer& table) {
   const Head head{table->get_size(), table->get_checksum()};
-  PageInserter inserter(pool_);
+  PageBatcher batcher(pool_, {});
   RACKPOOL_TRY(visit_pages(*table, [&](std::uint64_t offset, Bytes page) {
-    return inserter.add_page(make_body_name(name, head.checksum, offset), page);
+    return batcher.add_page(make_body_name(name, head.checksum, offset), page);
   }));
-  RACKPOOL_ASSIGN(uncached_count, inserter.finish());
+  RACKPOOL_ASSIGN(uncached_count, batcher.finish());
   if (uncached_count > 0) return {};
   return pool_.replace_page(make_shared_key(name), std::as_bytes(std::span(&head, 1)))
       .map([](bool) {});

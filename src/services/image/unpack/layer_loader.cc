@@ -120,7 +120,7 @@ class LayerLoader {
         workers_(workers),
         writer_(request.table_descriptor),
         cutter_(
-            workers, request.store_page, [this] { return check_memory(); },
+            workers, request.store_pages, request.batch_limits, [this] { return check_memory(); },
             std::bind_front(&LayerLoader::find_span, this)) {}
 
   Status load() {

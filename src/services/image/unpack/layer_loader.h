@@ -29,7 +29,8 @@ struct LayerLoadRequest {
   registry::Descriptor blob;
   // Passes the blob to its first argument. Must end soon after a request on its second.
   std::function<Status(const registry::BlobSink&, const std::stop_token&)> stream_blob;
-  PageSink store_page;
+  PageSink store_pages;
+  PageBatchLimits batch_limits;
   // An empty file that receives the layer table.
   int table_descriptor = -1;
   std::uint64_t checkpoint_interval_bytes = 0;

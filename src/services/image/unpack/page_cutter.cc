@@ -9,9 +9,6 @@
 namespace rackpool::image {
 namespace {
 
-constexpr std::size_t kBatchBytes = 1 << 20;
-// Raised in proportion when there are more than 16 workers.
-constexpr std::size_t kMaxPendingBatchCount = 12;
 // Page records are checked against the limits, and written, in chunks of this many.
 constexpr std::size_t kRecordChunkCount = 4096;
 
@@ -29,13 +26,15 @@ const Digest& get_zero_page_digest() {
 
 }  // namespace
 
-PageCutter::PageCutter(WorkerPool& workers, PageSink sink, std::function<Status()> check_memory,
+PageCutter::PageCutter(WorkerPool& workers, PageSink sink, PageBatchLimits limits,
+                       std::function<Status()> check_memory,
                        std::function<SpanIndex(std::uint64_t)> find_span)
     : workers_(workers),
       sink_(std::move(sink)),
+      limits_(std::move(limits)),
       check_memory_(std::move(check_memory)),
       find_span_(std::move(find_span)),
-      buffers_(kBatchBytes),
+      buffers_(limits_.batch_bytes),
       pack_bytes_(kPageBytes),
       batch_(buffers_.allocate_block()) {}
 
@@ -137,7 +136,7 @@ Status PageCutter::close_page(OpenPage& page) {
   pages_[page.index].size = page.size;
   batch_pages_.emplace_back(&pages_[page.index], page.span);
   batch_.size += std::exchange(page.size, 0);
-  return batch_.size + kPageBytes > kBatchBytes ? submit_batch() : Status{};
+  return batch_.size + kPageBytes > limits_.batch_bytes ? submit_batch() : Status{};
 }
 
 Status PageCutter::submit_batch() {
@@ -147,18 +146,18 @@ Status PageCutter::submit_batch() {
     const Block owned_batch = std::move(batch);
     Bytes remaining = owned_batch.get_bytes();
     registry::Hasher hasher;
+    std::vector<CutPage> pages;
     for (const auto& [record, span] : records) {
       const Bytes page = remaining.first(record->size);
       remaining = remaining.subspan(record->size);
       hasher.update(page);
       record->digest = hasher.finish();
-      RACKPOOL_TRY(sink_(record->digest, page, span));
+      pages.push_back({record->digest, page, span});
     }
-    return {};
+    return sink_(pages);
   };
   pending_batches_.push_back(workers_.submit_task(std::move(store_pages)));
-  return wait_for_batches(
-      std::max<std::size_t>(kMaxPendingBatchCount, workers_.get_thread_count() * 3 / 4));
+  return wait_for_batches(limits_.get_max_pending_count());
 }
 
 Status PageCutter::wait_for_batches(std::size_t max_pending_count) {

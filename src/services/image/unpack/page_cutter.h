@@ -13,15 +13,28 @@ namespace rackpool::image {
 
 // Nullopt if a refetch may need the whole layer.
 using SpanIndex = std::optional<std::size_t>;
+
+struct CutPage {
+  Digest digest;
+  Bytes bytes;
+  SpanIndex span;
+};
 // Called on several threads at once.
-using PageSink = std::function<Status(const Digest& digest, Bytes page, SpanIndex span)>;
+using PageSink = std::function<Status(std::span<const CutPage>)>;
+
+// The memory for pages that are not stored yet is the product of the two.
+struct PageBatchLimits {
+  std::size_t batch_bytes = 1 << 20;
+  std::function<std::size_t()> get_max_pending_count = [] { return 12; };
+};
 
 // The pages and their order depend only on the uncompressed stream. Not thread-safe.
 class PageCutter {
  public:
   // A hole adds page records but consumes no input, so it calls `check_memory`, whose error ends
   // it.
-  PageCutter(WorkerPool& workers, PageSink sink, std::function<Status()> check_memory,
+  PageCutter(WorkerPool& workers, PageSink sink, PageBatchLimits limits,
+             std::function<Status()> check_memory,
              std::function<SpanIndex(std::uint64_t stream_offset)> find_span);
   ~PageCutter();
 
@@ -64,6 +77,7 @@ class PageCutter {
 
   WorkerPool& workers_;
   const PageSink sink_;
+  const PageBatchLimits limits_;
   const std::function<Status()> check_memory_;
   const std::function<SpanIndex(std::uint64_t)> find_span_;
   BufferPool buffers_;

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+
+#include "core/base/placement_hint.h"
+#include "core/fabric/geometry.h"
+#include "rackpool/session.h"
+
+namespace rackpool {
+
+// One page of a batch of inserts.
+struct PageWrite {
+  Key key;
+  Bytes bytes;
+  PlacementHint hint;
+  // Whether this write has stored the page, which otherwise was present. The error is `full`.
+  Result<bool> result = false;
+  // Of the page, if it is known.
+  std::optional<SegmentId> segment;
+};
+
+struct PageWriteOptions {
+  bool may_wait = true;
+  // Called whenever some pages have reached the pool. Optional.
+  std::function<void()> on_progress;
+};
+
+}  // namespace rackpool
