@@ -156,18 +156,44 @@ void SegmentTable::visit_all(const std::function<void(const SegmentState&)>& vis
 
 std::optional<Segment> SegmentTable::open_segment(std::span<SegmentState> sample,
                                                   std::uint8_t label, std::uint64_t min_bytes,
-                                                  bool may_claim_free, bool is_single_copy) {
-  const std::uint64_t long_tail_bytes = layout_.geometry.get_segment_bytes() / 8;
+                                                  bool may_claim_free, bool is_single_copy,
+                                                  TimePoint deadline) {
+  const std::uint64_t long_tail_bytes = get_long_tail_bytes(layout_.geometry);
   std::optional<Segment> segment =
-      reopen_any(sample, label, std::max(min_bytes, long_tail_bytes), is_single_copy);
-  if (!segment && may_claim_free) segment = claim_free(sample, label, is_single_copy);
-  return segment ? segment : reopen_any(sample, label, min_bytes, is_single_copy);
+      reopen_any(sample, label, std::max(min_bytes, long_tail_bytes), is_single_copy, deadline);
+  if (!segment && may_claim_free) segment = claim_free(sample, label, is_single_copy, deadline);
+  return segment ? segment : reopen_any(sample, label, min_bytes, is_single_copy, deadline);
+}
+
+// Each round of a race gives most segments a winner, so the losers' round trips grow only with the
+// logarithm of the number of segments.
+void SegmentTable::exclude_taken_segments(std::span<SegmentState> sample, TimePoint deadline) {
+  std::vector<PoolOffset> lines;
+  // Each with the index of its permission word among the words of `lines`.
+  std::vector<std::pair<SegmentState*, std::size_t>> candidates;
+  for (SegmentState& state : sample) {
+    if (!state.is_free() && state.get_tail_bytes(layout_.geometry.get_segment_bytes()) == 0)
+      continue;
+    const std::uint32_t position = to_integer(state.id) % kWordsPerLine;
+    const PoolOffset line =
+        layout_.geometry.get_permission_offset(SegmentId{to_integer(state.id) - position});
+    if (lines.empty() || lines.back() != line) lines.push_back(line);
+    candidates.emplace_back(&state, (lines.size() - 1) * kWordsPerLine + position);
+  }
+  std::vector<std::uint64_t> words(lines.size() * kWordsPerLine);
+  const bool may_continue = !lines.empty() && runtime_.get_time() < deadline;
+  if (may_continue) port_.load_word_lines(lines, words);
+  for (const auto& [state, index] : candidates) {
+    const Segment current{state->id, Permission::decode(words[index])};
+    if (!may_continue || !(state->is_free() ? current.is_free() : current.is_closed()))
+      state->permission.is_writable = true;
+  }
 }
 
 // Each node first searches its own part of the table, so that it reuses the segments whose memory
 // is already mapped. After a lost race it chooses at random, since other nodes then choose alike.
 std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample, std::uint8_t label,
-                                                bool is_single_copy) {
+                                                bool is_single_copy, TimePoint deadline) {
   constexpr std::uint64_t kMaxSearchCount = 4096;
   std::vector<SegmentState*> candidates;
   for (SegmentState& state : sample) {
@@ -199,6 +225,8 @@ std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample, 
     if (!claim.lacks_memory) {
       candidate.permission = {port_.get_incarnation(), true, label};
       if (claim.segment) return claim.segment;
+      exclude_taken_segments(sample, deadline);
+      std::erase_if(candidates, std::not_fn(&SegmentState::is_free));
       continue;
     }
     const std::shared_ptr<const ShardMap> map = port_.get_shard_map();
@@ -260,7 +288,8 @@ SegmentTable::Claim SegmentTable::try_claim(SegmentId id, std::uint8_t label, bo
 }
 
 std::optional<Segment> SegmentTable::reopen_any(std::span<SegmentState> sample, std::uint8_t label,
-                                                std::uint64_t min_tail_bytes, bool is_single_copy) {
+                                                std::uint64_t min_tail_bytes, bool is_single_copy,
+                                                TimePoint deadline) {
   const std::size_t first = runtime_.get_random() % sample.size();
   for (std::size_t index = first; index < first + sample.size(); ++index) {
     SegmentState& state = sample[index < sample.size() ? index : index - sample.size()];
@@ -270,6 +299,7 @@ std::optional<Segment> SegmentTable::reopen_any(std::span<SegmentState> sample, 
     state.permission.is_writable = true;
     if (auto segment = reopen_segment(state.id, label, min_tail_bytes, is_single_copy))
       return segment;
+    exclude_taken_segments(sample, deadline);
   }
   return std::nullopt;
 }

@@ -29,6 +29,11 @@ struct Garbage {
 // Receives segments that should be cleaned now.
 using DueSegmentHandler = std::function<void(std::span<const SegmentId>)>;
 
+// A closed segment with at least this much room is preferred to a free one.
+[[nodiscard]] inline std::uint64_t get_long_tail_bytes(const Geometry& geometry) {
+  return geometry.get_segment_bytes() / 8;
+}
+
 // Thread-safe.
 class SegmentTable {
  public:
@@ -51,11 +56,12 @@ class SegmentTable {
   // Opens a segment that has room for `min_bytes`, with `label`: a closed one with a long tail,
   // else a free one if `may_claim_free`, else any closed one. Returns nullopt if `sample` has none.
   // It marks the segments that it tries as open in `sample`, which can thus serve again. Those
-  // of a shard without memory stay free.
+  // of a shard without memory stay free. After `deadline`, the first lost race ends the search.
   [[nodiscard]] std::optional<Segment> open_segment(std::span<SegmentState> sample,
                                                     std::uint8_t label, std::uint64_t min_bytes,
                                                     bool may_claim_free,
-                                                    bool is_single_copy = false);
+                                                    bool is_single_copy = false,
+                                                    TimePoint deadline = TimePoint::max());
   // The same for one segment, which must be closed.
   [[nodiscard]] std::optional<Segment> reopen_segment(SegmentId id, std::uint8_t label,
                                                       std::uint64_t min_tail_bytes,
@@ -126,9 +132,13 @@ class SegmentTable {
   SegmentSample load_groups(std::span<const std::uint64_t> groups,
                             std::pmr::memory_resource* memory);
   std::optional<Segment> claim_free(std::span<SegmentState> sample, std::uint8_t label,
-                                    bool is_single_copy);
+                                    bool is_single_copy, TimePoint deadline);
   std::optional<Segment> reopen_any(std::span<SegmentState> sample, std::uint8_t label,
-                                    std::uint64_t min_tail_bytes, bool is_single_copy);
+                                    std::uint64_t min_tail_bytes, bool is_single_copy,
+                                    TimePoint deadline);
+  // Follows a lost race. In one round trip, it marks each segment of `sample` as open that other
+  // nodes have taken since. After `deadline`, it marks all that could still be tried.
+  void exclude_taken_segments(std::span<SegmentState> sample, TimePoint deadline);
   // Control words accept only atomics. Returns, for each of `segments`, the addition that changes
   // its word at `field_position` to `get_word(segment, current_word)`.
   std::vector<WordOperation> make_stores(

@@ -22,6 +22,7 @@ void SignalBoard::poll(std::vector<WordOperation>& operations) {
     values_[index].store(value);
     if (!has_polled_) continue;
     increases_[index].store(increase);
+    peer_increases_[index].store(increase - words[index].operand);
     if (increase == 0) continue;
     change_epochs_[index].store(sections_.get_node_epoch());
   }

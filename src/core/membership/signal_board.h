@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <utility>
 #include <vector>
 
 #include "core/fabric/port.h"
@@ -27,20 +28,24 @@ class SignalBoard {
   // The same without a round trip, and up to a tick later.
   void raise_with_next_poll(Signal signal) { is_pending_[to_integer(signal)].store(true); }
 
-  // While it exists, each poll adds one to the signal, however slowly its thread runs.
+  // While it exists, each poll adds `addend` to the signal, however slowly its thread runs.
   class Hold {
    public:
-    Hold(SignalBoard& board, Signal signal) : count_(board.hold_counts_[to_integer(signal)]) {
-      ++count_;
+    Hold(SignalBoard& board, Signal signal, std::uint64_t addend = 1)
+        : count_(board.hold_counts_[to_integer(signal)]), addend_(addend) {
+      count_ += addend_;
     }
     Hold(const Hold&) = delete;
-    ~Hold() { --count_; }
+    ~Hold() { count_ -= addend_; }
+
+    void set_addend(std::uint64_t addend) { count_ += addend - std::exchange(addend_, addend); }
 
    private:
-    std::atomic<std::uint32_t>& count_;
+    std::atomic<std::uint64_t>& count_;
+    std::uint64_t addend_;
   };
 
-  [[nodiscard]] std::uint32_t get_hold_count(Signal signal) const {
+  [[nodiscard]] std::uint64_t get_hold_count(Signal signal) const {
     return hold_counts_[to_integer(signal)].load();
   }
 
@@ -59,6 +64,10 @@ class SignalBoard {
   [[nodiscard]] std::uint64_t get_increase(Signal signal) const {
     return increases_[to_integer(signal)].load();
   }
+  // The same without what this node's poll has added.
+  [[nodiscard]] std::uint64_t get_peer_increase(Signal signal) const {
+    return peer_increases_[to_integer(signal)].load();
+  }
   // Whether this node saw the signal change within the last `tick_count` ticks.
   [[nodiscard]] bool was_raised_within(Signal signal, std::uint64_t tick_count) const {
     const Epoch epoch = change_epochs_[to_integer(signal)].load(std::memory_order_relaxed);
@@ -76,10 +85,11 @@ class SignalBoard {
   std::array<std::atomic<std::uint64_t>, kCount> values_{};
   std::array<std::atomic<Epoch>, kCount> change_epochs_{};
   std::array<std::atomic<std::uint64_t>, kCount> increases_{};
+  std::array<std::atomic<std::uint64_t>, kCount> peer_increases_{};
   bool has_polled_ = false;
   std::array<std::atomic<Epoch>, kCount> raised_epochs_{};
   std::array<std::atomic<bool>, kCount> is_pending_{};
-  std::array<std::atomic<std::uint32_t>, kCount> hold_counts_{};
+  std::array<std::atomic<std::uint64_t>, kCount> hold_counts_{};
 };
 
 }  // namespace rackpool

@@ -1,5 +1,7 @@
 #include "core/node/allocator.h"
 
+#include "core/node/waiter_ranks.h"
+
 namespace rackpool {
 
 // For how many leases a value waits at most.
@@ -63,77 +65,154 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
   // its fence. A page does not: its reader is better served uncached. Sleeps are counted as well as
   // time, so a stopped clock ends the wait too.
   const bool is_value = request.kind == ObjectKind::value;
-  const Duration total_timeout =
-      no_progress_timeout_ + (is_value ? kMaxLeaseCount : 0) * layout_.parameters.lease_duration;
+  const Duration max_wait_duration =
+      std::max<Duration>(no_progress_timeout_, kMaxLeaseCount * layout_.parameters.lease_duration);
   // Only of the sleeps, so that a thread which gets no processor does not turn into a refusal.
   Duration no_progress_duration{};
   std::optional<SignalBoard::Hold> pressure;
   std::optional<SignalBoard::Hold> priority;
   while (true) {
     const TimePoint attempt_time = runtime_.get_time();
+    const Attempt attempt{request, is_value ? compute_waiter_rank(layout_, wait_duration) : 0,
+                          attempt_time + max_wait_duration - wait_duration};
+    const std::uint64_t attempt_count = attempt_count_.load();
     std::unique_lock lock(claim_mutex_);
     const TimePoint locked_time = runtime_.get_time();
     if (request.claimed_segment == nullptr &&
         heap_.has_capacity(request.get_placement(), request.bytes))
       return {};
-    const Shortage shortage = open_segment(request);
-    if (shortage == Shortage::none) return {};
+    const std::optional<FailedAttempt> failure = run_attempt(attempt, attempt_count);
+    if (!failure) return {};
+    const Shortage shortage = failure->shortage;
+    request_space(request, /*is_waiting=*/true);
+    const std::optional<Refusal> last_refusal = last_refusal_;
+    const bool exceeds_stall_budget =
+        !is_value && request.may_wait &&
+        !stall_budget_.charge_wait(locked_time, wait_duration,
+                                   membership_.is_grace_period_stalled());
+    // The round trips of a refusal must not delay the node's other threads.
+    lock.unlock();
     if (!port_.confirm_round_trips()) return make_fenced_error(port_);
 
     RACKPOOL_EVENT(allocation_under_pressure);
     const bool awaits_cleaning = is_value && shortage <= Shortage::needs_compaction;
     signals_.raise_with_next_poll(Signal::pressure);
     if (awaits_cleaning) signals_.raise_with_next_poll(Signal::value_priority);
-    if (!request.may_wait) return refuse_allocation(request.bytes);
-    if (!is_value && !stall_budget_.charge_wait(locked_time, wait_duration,
-                                                membership_.is_grace_period_stalled())) {
-      return refuse_allocation(request.bytes);
-    }
+    if (!request.may_wait || exceeds_stall_budget) return refuse_allocation(request.bytes);
     if (!pressure) {
-      if (!awaits_cleaning && repeats_refusal(request.kind, shortage))
+      if (!awaits_cleaning && repeats_refusal(last_refusal, request.kind, shortage))
         return refuse_allocation(request.bytes);
       pressure.emplace(signals_, Signal::pressure);
       callbacks_.request_sealing();
     }
+    pressure->set_addend(get_waiter_addend(attempt.rank));
     priority.reset();
     if (awaits_cleaning) priority.emplace(signals_, Signal::value_priority);
     if (awaits_cleaning || membership_.is_grace_period_stalled()) no_progress_duration = {};
-    if (wait_duration >= total_timeout || no_progress_duration >= no_progress_timeout_) {
-      last_refusal_ = {request.kind, shortage, membership_.get_sections().get_node_epoch(),
-                       signals_.load_value(Signal::reclamation)};
+    // A further attempt can follow that of another thread, and a refusal takes two round trips.
+    const TimePoint last_attempt_time =
+        attempt.deadline - std::min(4 * failure->duration, layout_.parameters.renew_deadline);
+    if (runtime_.get_time() >= last_attempt_time ||
+        (!is_value && wait_duration >= no_progress_timeout_) ||
+        no_progress_duration >= no_progress_timeout_) {
+      const Refusal refusal{request.kind, shortage, membership_.get_sections().get_node_epoch(),
+                            signals_.load_value(Signal::reclamation)};
+      lock.lock();
+      last_refusal_ = refusal;
       return refuse_allocation(request.bytes);
     }
-    lock.unlock();
     // The first waiter leaves its processor to the cleaning job.
-    const Duration attempt_duration = runtime_.get_time() - locked_time;
     const bool has_cleaned = awaits_cleaning &&
                              signals_.get_hold_count(Signal::value_priority) > 1 &&
-                             callbacks_.help_cleaning();
-    const Duration sleep_duration = has_cleaned ? Duration(1) : back_off(attempt_duration);
+                             callbacks_.help_cleaning(last_attempt_time);
+    const Duration sleep_duration = has_cleaned ? Duration(1)
+                                                : back_off(failure->duration, attempt.rank,
+                                                           last_attempt_time - runtime_.get_time());
     no_progress_duration += sleep_duration;
     wait_duration += std::max(sleep_duration, runtime_.get_time() - attempt_time);
   }
 }
 
 // An attempt takes up to ten round trips, and a rack of waiting threads would starve the cleaning
-// that they wait for. However many wait, they together keep only a few attempts in flight.
-Duration Allocator::back_off(Duration attempt_duration) {
+// that they wait for. However many wait, those of each rank together keep only a few attempts in
+// flight.
+Duration Allocator::back_off(Duration attempt_duration, int rank, Duration timeout) {
   constexpr std::uint64_t kConcurrentAttemptCount = 2;
   const PoolParameters& parameters = layout_.parameters;
-  const std::uint64_t waiter_count = std::min<std::uint64_t>(
-      signals_.get_increase(Signal::pressure), kMaxNodeCount * kConcurrentAttemptCount);
+  const std::uint64_t waiter_count =
+      std::min<std::uint64_t>(count_waiters(signals_.get_increase(Signal::pressure), rank),
+                              kMaxNodeCount * kConcurrentAttemptCount);
   const Duration limit = std::clamp<Duration>(
       attempt_duration * static_cast<std::int64_t>(waiter_count / kConcurrentAttemptCount),
       parameters.tick_interval / 2, parameters.renew_deadline * 2 / 3);
-  const Duration delay = limit / 2 + runtime_.get_random_duration(limit);
+  const Duration delay =
+      std::max(std::min(limit / 2 + runtime_.get_random_duration(limit), timeout), Duration(1));
   runtime_.sleep_for(delay);
   const TimePoint pause_time = runtime_.get_time();
-  port_.wait_for_admission();
+  port_.wait_for_admission(std::max(timeout - delay, Duration{}));
   return delay + (runtime_.get_time() - pause_time);
 }
 
-Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
-  if (const auto id = std::exchange(last_segments_[request.get_placement()], std::nullopt)) {
+// The threads that have waited for one attempt share its failure, so that no thread's wait for
+// `claim_mutex_` grows with their number.
+std::optional<Allocator::FailedAttempt> Allocator::run_attempt(const Attempt& attempt,
+                                                               std::uint64_t attempt_count) {
+  if (failed_attempt_ && failed_attempt_->number > attempt_count) {
+    const Attempt& failed = failed_attempt_->attempt;
+    if (failed.request.get_placement() == attempt.request.get_placement() &&
+        failed.request.may_wait == attempt.request.may_wait &&
+        failed.request.bytes <= attempt.request.bytes && failed.rank >= attempt.rank) {
+      return failed_attempt_;
+    }
+  }
+  failed_attempt_.reset();
+  const std::uint64_t number = ++attempt_count_;
+  const TimePoint start_time = runtime_.get_time();
+  if (const Shortage shortage = open_segment(attempt); shortage != Shortage::none)
+    failed_attempt_ = {attempt, number, shortage, runtime_.get_time() - start_time};
+  return failed_attempt_;
+}
+
+void Allocator::request_space(const AllocationRequest& request, bool is_waiting) {
+  const bool is_value = request.kind == ObjectKind::value;
+  const bool has_overdue_waiters =
+      count_waiters(signals_.get_increase(Signal::pressure), kOverdueWaiterRank) != 0;
+  callbacks_.request_space(
+      {.is_for_values = is_value,
+       .is_waiting = is_waiting,
+       .lacks_memory = is_waiting && lacks_memory_,
+       .sufficient_tail_bytes = is_value && has_overdue_waiters
+                                    ? std::max(request.bytes, get_long_tail_bytes(layout_.geometry))
+                                    : 0});
+}
+
+std::uint64_t Allocator::count_older_waiters(const Attempt& attempt) const {
+  return attempt.request.may_wait && attempt.request.kind == ObjectKind::value
+             ? count_waiters(signals_.get_increase(Signal::pressure), attempt.rank + 1)
+             : 0;
+}
+
+bool Allocator::detect_peer_writes(std::span<const SegmentState> sample, std::uint64_t bytes) {
+  const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
+  const std::vector<Segment> previous_segments = std::exchange(partial_segments_, {});
+  bool has_peer_write = false;
+  for (const Segment& segment : sample) {
+    const Permission& permission = segment.permission;
+    if (permission.label != kValueLabel || permission.sealed_bytes >= segment_bytes) continue;
+    partial_segments_.push_back(segment);
+    const auto previous = std::ranges::lower_bound(previous_segments, segment.id, {}, &Segment::id);
+    has_peer_write |= previous != previous_segments.end() && previous->id == segment.id &&
+                      previous->permission.sealed_bytes < permission.sealed_bytes &&
+                      permission.sealed_bytes + bytes <= segment_bytes &&
+                      permission.owner != port_.get_incarnation();
+  }
+  return has_peer_write;
+}
+
+Allocator::Shortage Allocator::open_segment(const Attempt& attempt) {
+  const AllocationRequest& request = attempt.request;
+  const auto id = std::exchange(last_segments_[request.get_placement()], std::nullopt);
+  if (id && count_older_waiters(attempt) == 0) {
     if (const auto segment = table_.reopen_segment(*id, get_label(request.kind), request.bytes,
                                                    request.get_placement().is_single_copy()))
       return add_segment(request, *segment);
@@ -141,20 +220,22 @@ Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
   const TimePoint now = runtime_.get_time();
   if (estimate_ && estimate_reuse_count_++ < max_estimate_reuse_count_ &&
       now - estimate_time_ < layout_.parameters.renew_deadline &&
-      open_sampled_segment(request, *estimate_) == Shortage::none) {
+      open_sampled_segment(attempt, *estimate_) == Shortage::none) {
     return Shortage::none;
   }
   estimate_.emplace(estimate_space(runtime_.get_random()));
   estimate_time_ = now;
   estimate_reuse_count_ = 0;
-  const Shortage shortage = open_sampled_segment(request, *estimate_);
+  Shortage shortage = open_sampled_segment(attempt, *estimate_);
   if (shortage == Shortage::none) return shortage;
+  if (request.kind == ObjectKind::value && request.may_wait && shortage >= Shortage::value_limit &&
+      detect_peer_writes(estimate_->get_sample(), request.bytes)) {
+    shortage =
+        shortage == Shortage::value_limit ? Shortage::no_free_segment : Shortage::no_free_memory;
+  }
   is_fragmented_ = request.kind == ObjectKind::value && estimate_->is_fragmented(request.bytes);
   lacks_memory_ = shortage == Shortage::no_free_memory || shortage == Shortage::memory_limit;
   estimate_.reset();
-  callbacks_.request_space({.is_for_values = request.kind == ObjectKind::value,
-                            .is_waiting = true,
-                            .lacks_memory = lacks_memory_});
   return shortage;
 }
 
@@ -169,8 +250,10 @@ Allocator::Shortage Allocator::add_segment(const AllocationRequest& request,
   return Shortage::none;
 }
 
-Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& request,
+Allocator::Shortage Allocator::open_sampled_segment(const Attempt& attempt,
                                                     SpaceEstimate& estimate) {
+  const AllocationRequest& request = attempt.request;
+  const bool has_withheld = estimate.withhold_segments(count_older_waiters(attempt));
   const std::uint8_t label = get_label(request.kind);
   const bool is_value = request.kind == ObjectKind::value;
   Shortage shortage = check_limits(request, estimate, 1);
@@ -178,7 +261,7 @@ Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& req
   const auto open_any = [&](std::span<SegmentState> sample) {
     if (sample.empty()) return std::optional<Segment>();
     return table_.open_segment(sample, label, request.bytes, shortage == Shortage::none,
-                               is_single_copy);
+                               is_single_copy, attempt.deadline);
   };
   std::optional<Segment> segment;
   if (is_single_copy) {
@@ -189,6 +272,7 @@ Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& req
         }));
   }
   if (!segment) segment = open_any(estimate.get_sample());
+  if (!segment && has_withheld) return Shortage::no_free_segment;
   if (!segment && shortage == Shortage::none && port_.has_shards() &&
       std::ranges::any_of(estimate.get_sample(), &SegmentState::is_free)) {
     return estimate.can_release_memory() ? Shortage::no_free_memory : Shortage::memory_limit;
@@ -204,7 +288,7 @@ Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& req
     last_refusal_.reset();
   }
   if (!segment) return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
-  if (estimate.is_low()) callbacks_.request_space({.is_for_values = is_value});
+  if (estimate.is_low()) request_space(request, /*is_waiting=*/false);
   return add_segment(request, *segment);
 }
 
@@ -230,12 +314,13 @@ Allocator::Shortage Allocator::check_limits(const AllocationRequest& request,
 // On a pool that stays full, only the first refusal takes a wait. The others are immediate until
 // some node reports that it has unlinked something. Pages, which can be served uncached,
 // wait again only after a claim has succeeded.
-bool Allocator::repeats_refusal(ObjectKind kind, Shortage shortage) {
-  return last_refusal_ && last_refusal_->kind == kind && last_refusal_->shortage == shortage &&
-         std::cmp_less(count_lag(last_refusal_->epoch, membership_.get_sections().get_node_epoch()),
+bool Allocator::repeats_refusal(const std::optional<Refusal>& refusal, ObjectKind kind,
+                                Shortage shortage) {
+  return refusal && refusal->kind == kind && refusal->shortage == shortage &&
+         std::cmp_less(count_lag(refusal->epoch, membership_.get_sections().get_node_epoch()),
                        layout_.parameters.renew_deadline / layout_.parameters.tick_interval) &&
          (kind == ObjectKind::page ||
-          last_refusal_->reclamation_count == signals_.load_value(Signal::reclamation));
+          refusal->reclamation_count == signals_.load_value(Signal::reclamation));
 }
 
 tl::unexpected<Error> Allocator::refuse_over_quota(std::string_view tenant,

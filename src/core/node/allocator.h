@@ -38,7 +38,7 @@ class Allocator {
     std::function<void()> request_sealing;
     std::function<void(SpaceDemand)> request_space;
     // Returns whether it has cleaned a segment on the calling thread.
-    std::function<bool()> help_cleaning;
+    std::function<bool(TimePoint deadline)> help_cleaning;
   };
 
   Allocator(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
@@ -83,7 +83,8 @@ class Allocator {
  private:
   enum class Shortage {
     none,
-    // Values are within their limits, and the segments that they leave are not free yet.
+    // Values are within their limits, and the segments that they leave are not free yet. Or older
+    // waiters have precedence, or other nodes write to segments that they will close.
     no_free_segment,
     // Segments are free, but the devices lack their memory until a cleaner frees others.
     no_free_memory,
@@ -103,20 +104,44 @@ class Allocator {
     std::uint64_t reclamation_count;
   };
 
+  // One search for a segment.
+  struct Attempt {
+    AllocationRequest request;
+    // As in core/node/waiter_ranks.h.
+    int rank;
+    TimePoint deadline;
+  };
+  struct FailedAttempt {
+    Attempt attempt;
+    // The value of `attempt_count_` that it has set.
+    std::uint64_t number;
+    Shortage shortage;
+    Duration duration;
+  };
+
   SpaceEstimate estimate_space(std::uint64_t seed) { return {layout_, table_, seed}; }
   // `wait_duration` sums the waits of one allocation, which share one timeout.
   Status ensure_capacity(AllocationRequest request, Duration& wait_duration);
-  // Sleeps until the next attempt is due, and returns the duration of the requested sleep and of
-  // the wait for admission.
-  Duration back_off(Duration attempt_duration);
-  Shortage open_segment(const AllocationRequest& request);
-  Shortage open_sampled_segment(const AllocationRequest& request, SpaceEstimate& estimate);
+  // Sleeps until the next attempt is due, for at most `timeout`, and returns the duration of the
+  // requested sleep and of the wait for admission.
+  Duration back_off(Duration attempt_duration, int rank, Duration timeout);
+  // Returns nullopt if it has opened a segment. `attempt_count` is that of `attempt_count_` before
+  // the caller waited for `claim_mutex_`.
+  std::optional<FailedAttempt> run_attempt(const Attempt& attempt, std::uint64_t attempt_count);
+  Shortage open_segment(const Attempt& attempt);
+  Shortage open_sampled_segment(const Attempt& attempt, SpaceEstimate& estimate);
+  void request_space(const AllocationRequest& request, bool is_waiting);
+  // The number of the rack's waiters to which `attempt` must leave a segment.
+  [[nodiscard]] std::uint64_t count_older_waiters(const Attempt& attempt) const;
+  // Returns whether another node has written to a segment of `sample` since the previous call, and
+  // has left room for `bytes`.
+  bool detect_peer_writes(std::span<const SegmentState> sample, std::uint64_t bytes);
   Shortage add_segment(const AllocationRequest& request, const Segment& segment);
   // Returns why the request may not take a free segment, or `none`. `needed_count` is 0 if
   // `estimate` already shows that segment as taken, and otherwise 1.
   Shortage check_limits(const AllocationRequest& request, const SpaceEstimate& estimate,
                         int needed_count);
-  bool repeats_refusal(ObjectKind kind, Shortage shortage);
+  bool repeats_refusal(const std::optional<Refusal>& refusal, ObjectKind kind, Shortage shortage);
   // `reason` starts the message, unless the size of the block is the cause.
   tl::unexpected<Error> refuse_allocation(std::uint64_t block_bytes,
                                           std::string_view reason = "the pool is full");
@@ -137,6 +162,12 @@ class Allocator {
   std::atomic<std::uint64_t> draft_bytes_{0};
   // One thread claims at a time, so that a node's threads do not each take a segment.
   Mutex claim_mutex_;
+  // Incremented under `claim_mutex_`, when an attempt begins.
+  std::atomic<std::uint64_t> attempt_count_{0};
+  // The latest attempt, unless it has succeeded.
+  std::optional<FailedAttempt> failed_attempt_;
+  // The value segments that had room at the latest `detect_peer_writes`, sorted by id.
+  std::vector<Segment> partial_segments_;
   // The segment that the heap got last, and may have closed for idleness.
   std::map<Placement, std::optional<SegmentId>> last_segments_;
   // In a large pool, a few claims change too little to need a new estimate for each.

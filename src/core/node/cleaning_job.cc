@@ -57,13 +57,15 @@ void CleaningJob::request_space(SpaceDemand demand) {
     demand_.is_for_values |= demand.is_for_values;
     demand_.is_waiting |= demand.is_waiting;
     demand_.lacks_memory |= demand.lacks_memory;
+    demand_.sufficient_tail_bytes =
+        std::max(demand_.sufficient_tail_bytes, demand.sufficient_tail_bytes);
     credit_bytes_ = std::min(credit_bytes_ + kCreditSegmentCount * segment_bytes,
                              kMaxCreditSegmentCount * segment_bytes);
   }
   worker_.wake();
 }
 
-bool CleaningJob::help_cleaning() {
+bool CleaningJob::help_cleaning(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   if (credit_bytes_ == 0 || busy_helper_count_ >= kMaxHelperCount || worker_.is_stopping())
     return false;
@@ -72,6 +74,7 @@ bool CleaningJob::help_cleaning() {
   std::unique_ptr<Cleaner> helper = std::move(idle_helpers_.back());
   idle_helpers_.pop_back();
   lock.unlock();
+  helper->deadline = deadline;
   const bool has_cleaned = clean_for_demand(*helper);
   if (has_cleaned) RACKPOOL_EVENT(writer_cleaned);
   lock.lock();
@@ -228,11 +231,13 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
   {
     const std::lock_guard lock(mutex_);
     if (credit_bytes_ == 0) return false;
-    // A waiter repeats its request, so only the kind is kept.
-    demand = std::exchange(demand_, {.is_for_values = demand_.is_for_values});
+    // A waiter repeats its request, so only the kind and the size are kept.
+    demand = std::exchange(demand_, {.is_for_values = demand_.is_for_values,
+                                     .sufficient_tail_bytes = demand_.sufficient_tail_bytes});
     initial_credit_bytes = credit_bytes_;
   }
-  port_.wait_for_admission(layout_.parameters.renew_deadline);
+  port_.wait_for_admission(std::clamp<Duration>(cleaner.deadline - runtime_.get_time(), {},
+                                                layout_.parameters.renew_deadline));
   const SpaceEstimate estimate(layout_, table_, runtime_.get_random());
   if (std::ranges::any_of(estimate.get_sample(), [this](const Segment& segment) {
         return segment.is_malformed(layout_.geometry);
@@ -281,9 +286,9 @@ SegmentCleaner::Outcome CleaningJob::clean_segment(Cleaner& cleaner, const Segme
                                                    std::optional<SegmentId> bound_destination) {
   const SectionTable& sections = membership_.get_sections();
   const Epoch start_epoch = sections.get_node_epoch();
-  const auto on_progress = [this] {
+  const auto on_progress = [&] {
     free_expired();
-    return !worker_.is_stopping();
+    return !worker_.is_stopping() && runtime_.get_time() < cleaner.deadline;
   };
   const SegmentCleaner::Outcome outcome =
       bound_destination ? cleaner.segments.resume_cleaning(victim, *bound_destination, on_progress)

@@ -30,8 +30,8 @@ class CleaningJob {
   // An allocation has taken one of the last free segments, or has found none.
   void request_space(SpaceDemand demand);
   // Cleans one segment on the calling thread, which is outside any read section, if that is needed
-  // and few other threads do. Returns whether it has.
-  bool help_cleaning();
+  // and few other threads do. Returns whether it has. It abandons the segment at `deadline`.
+  bool help_cleaning(TimePoint deadline);
   void enqueue_segments(std::span<const SegmentId> segments);
   // Frees `segment`, which this node owns as retired, after a grace period from now.
   void add_retired(const Segment& segment);
@@ -52,6 +52,8 @@ class CleaningJob {
     SegmentCleaner segments;
     TimePoint last_use_time{};
     std::uint64_t last_attempt_epochs = 0;
+    // Of the allocation whose thread uses it.
+    TimePoint deadline = TimePoint::max();
   };
 
   Duration run_step();

@@ -74,7 +74,7 @@ void Member::start(std::function<void(const char* reason)> on_detached,
   allocator.connect({
       .request_sealing = [this] { sealing.request_sealing(); },
       .request_space = [this](SpaceDemand demand) { cleaning.request_space(demand); },
-      .help_cleaning = [this] { return cleaning.help_cleaning(); },
+      .help_cleaning = std::bind_front(&CleaningJob::help_cleaning, &cleaning),
   });
   audit.connect({
       .on_rollback_needed = [this] { recovery.request_recovery(); },

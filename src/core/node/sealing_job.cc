@@ -1,6 +1,7 @@
 #include "core/node/sealing_job.h"
 
 #include "core/membership/lease_timing.h"
+#include "core/node/waiter_ranks.h"
 
 namespace rackpool {
 namespace {
@@ -83,7 +84,8 @@ Duration SealingJob::run_step() {
   if (!is_requested_.exchange(false) && now < *next_time_) return *next_time_ - now;
   next_time_ = now + interval;
   port_.register_thread();
-  seal_heap(false);
+  // A busy node would otherwise keep its segments, however long another node waits for one.
+  seal_heap(count_waiters(signals_.get_peer_increase(Signal::pressure), kOverdueWaiterRank) != 0);
   return Duration::zero();
 }
 

@@ -104,6 +104,24 @@ double SpaceEstimate::estimate_tail_bytes() const {
   return static_cast<double>(scale_count(bytes));
 }
 
+bool SpaceEstimate::withhold_segments(std::uint64_t waiter_count) {
+  const std::uint64_t max_count = waiter_count * sample_.size() / layout_.get_segment_count();
+  if (max_count == 0) return false;
+  const auto free_count = static_cast<std::uint64_t>(
+      std::clamp(get_spare_count() - reserved_count_, 0.0, static_cast<double>(max_count)));
+  reserved_count_ += static_cast<double>(free_count);
+  std::uint64_t marked_free_count = 0;
+  std::uint64_t marked_tail_count = 0;
+  for (SegmentState& state : sample_) {
+    const bool has_long_tail = holds_values(state) && state.get_tail_bytes(segment_bytes_) >=
+                                                          get_long_tail_bytes(layout_.geometry);
+    if (state.is_free() ? marked_free_count++ < free_count
+                        : has_long_tail && marked_tail_count++ < max_count)
+      state.permission.is_writable = true;
+  }
+  return free_count + marked_tail_count != 0;
+}
+
 std::uint64_t SpaceEstimate::estimate_bytes_for_values() const {
   double bytes =
       (static_cast<double>(sample_.size()) - reserved_count_ - pinned_count_) * segment_bytes_;
@@ -132,6 +150,9 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
   std::vector<const SegmentState*> pages;
   for (const SegmentState& state : sample_) {
     if (!state.is_closed() || state.is_pinned) continue;
+    if (demand.sufficient_tail_bytes != 0 && holds_values(state) &&
+        state.get_tail_bytes(segment_bytes_) >= demand.sufficient_tail_bytes)
+      continue;
     const bool is_page = state.get_kind() == ObjectKind::page;
     if (is_claimed(state)) {
       evicted_count += is_page ? 1 : 0;

@@ -20,6 +20,8 @@ struct SpaceDemand {
   bool is_waiting = false;
   // It has found free segments, but no device has memory for them.
   bool lacks_memory = false;
+  // Unless it is 0, a segment with a tail of this size is no victim, because waiters can reopen it.
+  std::uint64_t sufficient_tail_bytes = 0;
 };
 
 class SpaceEstimate {
@@ -78,6 +80,11 @@ class SpaceEstimate {
   // Whether the tails of value segments that are shorter than `block_bytes` together exceed the
   // segments that hold no values.
   [[nodiscard]] bool is_fragmented(std::uint64_t block_bytes) const;
+
+  // For each of the pool's `waiter_count` older waiters, marks a free segment outside the reserve
+  // and one with a long tail as open in the sample. All nodes choose the lowest ids, so that a slow
+  // waiter's segment stays available during its round trips. Returns whether there was any.
+  bool withhold_segments(std::uint64_t waiter_count);
 
   // `is_claimed` says whether another cleaner is at work on a segment. `destination_bytes` is the
   // room that this cleaner has for copies, or nullopt if a victim needs a free segment whatever its

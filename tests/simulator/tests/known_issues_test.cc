@@ -2,67 +2,19 @@
 // fail. Each scenario also runs without its trigger.
 #include <gtest/gtest-spi.h>
 
-#ifdef __has_feature
-#if __has_feature(address_sanitizer)
-#include <sanitizer/lsan_interface.h>
-#define RACKPOOL_HAS_LEAK_SANITIZER
-#endif
-#endif
-
 #include "core/index/key_reservation.h"
 #include "core/node/access.h"
 #include "core/node/member.h"
 #include "core/node/session_state.h"
 #include "core/node/tenant_quotas.h"
-#include "simulator/rack/rack.h"
-#include "simulator/run.h"
+#include "simulator/tests/scripted_rack.h"
 
 namespace rackpool::simulation {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kSegmentBytes = 16384;
 constexpr std::string_view kLimitedTenant = "limited";
-
-Configuration make_configuration(std::uint32_t node_count, std::uint64_t segment_count,
-                                 std::uint64_t index_capacity) {
-  return {.seed = 1,
-          .pool = {.pool_bytes = segment_count * kSegmentBytes,
-                   .node_count = node_count,
-                   .index_capacity = index_capacity,
-                   .segment_bytes = kSegmentBytes,
-                   .renew_deadline = 1s,
-                   .lease_duration = 2s,
-                   .tick_interval = 20ms},
-          .tuning = {.page_bytes = 1024},
-          .cache_bytes = 16384,
-          .links = {.is_remote = true},
-          .schedule = {.round_trip = 100us}};
-}
-
-void wait_for_join(World& world, Rack& rack, NodeId id) {
-  world.wait_until([&] { return rack.get_process(id).node != nullptr; }, "scenario",
-                   [] { return "a node does not join"; });
-}
-
-// Calls `script` once all nodes have joined.
-void run_rack(const Configuration& configuration,
-              const std::function<void(World&, Rack&)>& script) {
-#ifdef RACKPOOL_HAS_LEAK_SANITIZER
-  // A simulated node never unwinds, and these runs are not in the child processes of a campaign.
-  const __lsan::ScopedDisabler leak_check_disabler;
-#endif
-  const RunResult result = run_script(configuration, nullptr, [&](World& world) {
-    Rack rack(world, [](Rack&, NodeProcess&) {});
-    for (std::uint32_t id = 0; id < rack.get_node_count(); ++id) {
-      rack.start_node(NodeId{id});
-      wait_for_join(world, rack, NodeId{id});
-    }
-    script(world, rack);
-  });
-  if (result.violation) ADD_FAILURE() << result.violation->message;
-}
 
 void run_session(const Configuration& configuration,
                  const std::function<void(World&, Session&)>& script) {
@@ -164,67 +116,6 @@ TEST(KnownQuotaIssueTest, ExpiredKeysDoNotCountAgainstTheQuota) {
   EXPECT_EQ(count_admitted_keys(/*index_capacity=*/1024), kMaxKeyCount);
   const int key_count = count_admitted_keys(/*index_capacity=*/1 << 20);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(key_count, kMaxKeyCount), "key_count");
-}
-
-// Each writer overwrites one empty value, so the pool is nearly empty.
-TEST(KnownProgressIssueTest, PutGetsASegmentWhileOtherNodesKeepTheirsOpen) {
-  constexpr std::uint32_t kWriterCount = 12;
-  const auto count_refused_puts = [&](std::uint32_t node_count) {
-    int refused_count = 0;
-    Configuration configuration = make_configuration(node_count, 0, 256);
-    configuration.pool.segment_bytes = 1 << 20;
-    configuration.pool.pool_bytes = 12 * configuration.pool.segment_bytes;
-    run_rack(configuration, [&](World& world, Rack& rack) {
-      const Duration end_time = world.scheduler.get_time() + 3s;
-      for (std::uint32_t index = 0; index < kWriterCount; ++index) {
-        NodeProcess& process = rack.get_process(NodeId{index % node_count});
-        rack.start_application_task(process, "writer", [&, index](Node& node) {
-          Session session = node.open_session().value();
-          while (world.scheduler.get_time() < end_time) {
-            refused_count += 1 - insert_keys(session, "tenant", static_cast<int>(index), 1);
-            world.scheduler.sleep_for(10ms);
-          }
-        });
-      }
-      world.scheduler.sleep_for(3s);
-      rack.wait_for_application_tasks();
-    });
-    return refused_count;
-  };
-  EXPECT_EQ(count_refused_puts(/*node_count=*/1), 0);
-  const int refused_count = count_refused_puts(/*node_count=*/kWriterCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
-}
-
-// Node 0 claims all segments after node 1, whose link is slow, has sampled them.
-TEST(KnownProgressIssueTest, AllocationThatLosesEverySegmentEndsWithinFiveLeases) {
-  constexpr std::uint64_t kSegmentCount = 256;
-  constexpr std::uint8_t kLabel = get_label(ObjectKind::value);
-  const auto measure_attempt = [&](bool has_competitor) {
-    Duration duration{};
-    run_rack(make_configuration(2, kSegmentCount, 1024), [&](World& world, Rack& rack) {
-      RACKPOOL_ASSERT(world.pool.inject_fault(NodeId{1}, LinkFault::delay, 100ms));
-      rack.run_on_node(NodeId{1}, [&](Node& node) {
-        Member& member = *detail::Access::get_member(node);
-        member.port.register_thread();
-        SegmentSample sample = member.segments.load_sample(0);
-        rack.run_on_node(NodeId{0}, [&](Node& competitor) {
-          SegmentTable& segments = detail::Access::get_member(competitor)->segments;
-          SegmentSample own_sample = segments.load_sample(0);
-          while (has_competitor && segments.open_segment(own_sample, kLabel, kSegmentBytes, true)) {
-          }
-        });
-        const Duration start_time = world.scheduler.get_time();
-        EXPECT_NE(member.segments.open_segment(sample, kLabel, 64, true).has_value(),
-                  has_competitor);
-        duration = world.scheduler.get_time() - start_time;
-      });
-    });
-    return duration / 1ms;
-  };
-  EXPECT_LE(measure_attempt(/*has_competitor=*/false), 10'000);
-  const std::int64_t duration_ms = measure_attempt(/*has_competitor=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration_ms, 10'000), "duration_ms");
 }
 
 // A silent crash closes no connection, like a power failure of the node's host.

@@ -1,0 +1,111 @@
+// Allocations that compete for segments, in virtual time.
+#include "core/node/access.h"
+#include "core/node/member.h"
+#include "simulator/tests/scripted_rack.h"
+
+namespace rackpool::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint8_t kLabel = get_label(ObjectKind::value);
+
+struct PutStatistics {
+  int refused_count = 0;
+  std::int64_t max_duration_ms = 0;
+};
+
+// Starts a thread that overwrites one empty value at `interval`, for `duration`.
+void start_writer(World& world, Rack& rack, NodeId node_id, std::uint32_t key_index,
+                  Duration interval, Duration duration, PutStatistics& statistics) {
+  const Duration end_time = world.scheduler.get_time() + duration;
+  rack.start_application_task(
+      rack.get_process(node_id), "writer", [=, &world, &statistics](Node& node) {
+        Session session = node.open_session().value();
+        do {
+          const Duration start_time = world.scheduler.get_time();
+          const Result<Version> version = session.put({"tenant", std::to_string(key_index)}, {});
+          EXPECT_TRUE(version || has_error(version, ErrorCode::full));
+          if (!version) ++statistics.refused_count;
+          statistics.max_duration_ms = std::max<std::int64_t>(
+              statistics.max_duration_ms, (world.scheduler.get_time() - start_time) / 1ms);
+          world.scheduler.sleep_for(interval);
+        } while (world.scheduler.get_time() < end_time);
+      });
+}
+
+// Values may take 10 of its segments.
+Configuration make_small_pool_configuration(std::uint32_t node_count) {
+  Configuration configuration = make_configuration(node_count, 0, 256);
+  configuration.pool.segment_bytes = 1 << 20;
+  configuration.pool.pool_bytes = 12 * configuration.pool.segment_bytes;
+  return configuration;
+}
+
+// The pool is nearly empty.
+TEST(SegmentWaitTest, PutGetsASegmentWhileOtherNodesKeepTheirsOpen) {
+  constexpr std::uint32_t kWriterCount = 12;
+  for (const std::uint32_t node_count : {1U, kWriterCount}) {
+    PutStatistics statistics;
+    run_rack(make_small_pool_configuration(node_count), [&](World& world, Rack& rack) {
+      for (std::uint32_t index = 0; index < kWriterCount; ++index)
+        start_writer(world, rack, NodeId{index % node_count}, index, 10ms, 3s, statistics);
+      world.scheduler.sleep_for(3s);
+      rack.wait_for_application_tasks();
+    });
+    EXPECT_EQ(statistics.refused_count, 0);
+    EXPECT_LE(statistics.max_duration_ms, 1000);
+  }
+}
+
+// Node 0 holds all segments, and each attempt of node 1 takes round trips of 100 ms.
+TEST(SegmentWaitTest, PutsOfManyThreadsOnASlowLinkEndWithinFiveLeases) {
+  constexpr int kThreadCount = 64;
+  PutStatistics statistics;
+  run_rack(make_configuration(2, 64, 1024), [&](World& world, Rack& rack) {
+    rack.run_on_node(NodeId{0}, [&](Node& node) {
+      SegmentTable& segments = detail::Access::get_member(node)->segments;
+      SegmentSample sample = segments.load_sample(0);
+      while (segments.open_segment(sample, kLabel, kSegmentBytes, true)) continue;
+    });
+    RACKPOOL_ASSERT(world.pool.inject_fault(NodeId{1}, LinkFault::delay, 100ms));
+    for (int index = 0; index < kThreadCount; ++index)
+      start_writer(world, rack, NodeId{1}, index, {}, {}, statistics);
+    world.scheduler.sleep_for(10s);
+    rack.wait_for_application_tasks();
+  });
+  EXPECT_EQ(statistics.refused_count, kThreadCount);
+  EXPECT_LE(statistics.max_duration_ms, 10'000);
+}
+
+// Node 0 claims all segments after node 1, whose link is slow, has sampled them.
+TEST(SegmentWaitTest, AllocationThatLosesEverySegmentEndsWithinFiveLeases) {
+  constexpr std::uint64_t kSegmentCount = 256;
+  const auto measure_attempt = [&](bool has_competitor) {
+    Duration duration{};
+    run_rack(make_configuration(2, kSegmentCount, 1024), [&](World& world, Rack& rack) {
+      RACKPOOL_ASSERT(world.pool.inject_fault(NodeId{1}, LinkFault::delay, 100ms));
+      rack.run_on_node(NodeId{1}, [&](Node& node) {
+        Member& member = *detail::Access::get_member(node);
+        member.port.register_thread();
+        SegmentSample sample = member.segments.load_sample(0);
+        rack.run_on_node(NodeId{0}, [&](Node& competitor) {
+          SegmentTable& segments = detail::Access::get_member(competitor)->segments;
+          SegmentSample own_sample = segments.load_sample(0);
+          while (has_competitor && segments.open_segment(own_sample, kLabel, kSegmentBytes, true)) {
+          }
+        });
+        const Duration start_time = world.scheduler.get_time();
+        EXPECT_NE(member.segments.open_segment(sample, kLabel, 64, true).has_value(),
+                  has_competitor);
+        duration = world.scheduler.get_time() - start_time;
+      });
+    });
+    return duration / 1ms;
+  };
+  EXPECT_LE(measure_attempt(/*has_competitor=*/false), 10'000);
+  EXPECT_LE(measure_attempt(/*has_competitor=*/true), 10'000);
+}
+
+}  // namespace
+}  // namespace rackpool::simulation
