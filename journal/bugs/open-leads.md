@@ -65,7 +65,6 @@ A fix of V3 with a new pool format was only designed. One attempt at F7 was fenc
 | Test | What it no longer checks |
 |---|---|
 | `ARestoreReportsDamagedSlots` | The count of damaged slots |
-| `ADamagedTimeWordExpiresNothingEarly` | Anything: a running executor never rereads the line |
 | `TheDowntimeOfAllNodesCountsOnce` | The wall clock, in half of its seeds |
 | `NoExclusionFollowsAConfirmation` | The time from the store's change |
 | `MemoryOfAnEarlierPoolReplacesNoPool` | That the pool serves: it expects the whole pool to stay down |

@@ -188,21 +188,21 @@ TEST(ExpiryTest, AScanVisitsAKeyThatIsRenewedAsItExpires) {
   });
 }
 
+// Only an executor's start reads the line. A fallback to its wall clock would be an hour early.
 TEST(ExpiryTest, ADamagedTimeWordExpiresNothingEarly) {
   expect_no_violation([](World& world, ExpiryScenario& scenario) {
-    for (const std::uint64_t word : {std::uint64_t{0}, world.random.draw_bits()}) {
-      scenario.run_load(1s);
-      Node& node = *scenario.get_process(0).node;
-      const Task& task = world.scheduler.start_task(scenario.get_process(0).process, "damage", [&] {
-        const auto member = detail::Access::get_member(node);
-        member->port.register_thread();
-        const PoolOffset offset = member->layout.pool_time;
-        for (std::uint64_t seen = 0; seen != word;)
-          seen = member->port.compare_exchange(offset, seen, word);
-      });
-      world.scheduler.join_task(task);
+    std::byte* const line = world.pool.get_device().get_address(world.layout.pool_time);
+    for (std::size_t index = 0; index < offsetof(TimeLine, zero) / kWordBytes; ++index) {
+      for (const bool is_zeroed : {true, false}) {
+        scenario.put_value(0, 2s);
+        scenario.run_load(200ms);
+        const std::uint64_t word = is_zeroed ? 0 : world.random.draw_bits();
+        std::memcpy(line + index * kWordBytes, &word, kWordBytes);
+        world.pool.get_executor_runtime().shift_wall_time(1h);
+        world.pool.restart_executor_clock();
+      }
     }
-    scenario.run_load(4s);
+    scenario.run_load(3s);
   });
 }
 
