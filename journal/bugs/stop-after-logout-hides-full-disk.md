@@ -1,4 +1,4 @@
-# After a logout, `down --keep-pool` beside a full disk destroys a user's pool (open, D7)
+# After a logout, `down --keep-pool` beside a full disk destroyed a user's pool
 
 **Found by** the test of the fixes for stops and devices' health, which a model ran.
 
@@ -10,10 +10,11 @@
 **Cause.** `save_kept_pool` (kept_pool.cc) returns success for a missing file without looking for a snapshot. `stop_process_of_deleted_pool` sends SIGTERM without the space check of
 `stop_devices_with_deleted_memory`, and the nodes of a `file` pool are stopped without one. By reading, `complete_pool_stop` also returns success for a deleted file, so an application's `leave` neither waits nor reports.
 
-**Fix idea, untested.** Check the space before stopping the nodes, and fail if a deleted pool that was running has left no snapshot.
-
 **0.3.0** has it too, with exit code 0 on both transports.
 
-No fix has been tried.
+**Fix.** [A holder](../decisions/pool-holder.md) keeps the deleted file open until a snapshot exists. `down --keep-pool`, `up` and the last `leave` ask it for a save, and fail
+with the available space if that fails. A repeated command saves the pool.
 
-**Test.** `test_values_survive_a_stop_beside_a_full_disk` is a strict expected failure with the logout.
+**Cost.** One more process for a user's pool in memory.
+
+**Test.** `test_values_survive_a_stop_beside_a_full_disk`, on all three back ends.

@@ -5,11 +5,13 @@
   evicts the page. The stop succeeds, and the file lacks the write.
 - **Cause.** Linux reports the error to each description that was open at the time, and otherwise only to the first that asks. Only executors asked.
 - **Fix for `file`.** The node that replaces the executor asks on the description that it has had since its join, and records the error.
-- **What stays.** If no process had the file open, as after a kill of a TCP pool's process, `fsync` reports nothing, and the disk's older page
-  is consistent in itself. Certain detection would need a checksum of every page outside the file, updated atomically with each store. Refusing every file
-  whose writer was killed would break the promise that values survive that kill. Neither was tried.
-- **Partly fixable.** A second reader found that the kernel does keep a trace: `syncfs` on a new descriptor returns the error. It also reports other
-  files' errors, and another program's `syncfs` can consume it. No fix with it was tried.
-- **Cost.** One system call after each launch of an executor.
-- **Tests.** `test_node_reports_a_failed_write_back_that_its_killed_executor_missed`;
+- **Fix for a pool process.** [A holder](../decisions/pool-holder.md) has the file open beside it. After a kill, it synchronises the file and records any error.
+- **What stays.** If the holder, or every node of a `file` pool, is killed too, `fsync` reports nothing, and the disk's older page is consistent in itself.
+  A second reader found that `syncfs` on a new descriptor still returns the error. But the kernel keeps one mark for the whole file system: another file's error
+  would refuse an intact pool, and one `syncfs` of another program erases the mark. After that, a lost write and a write that was never made leave the same bytes and the same kernel state.
+  Certain detection would need a checksum of every page outside the file, updated atomically with each store. Refusing every file
+  whose writer was killed would break the promise that values survive that kill.
+- **Cost.** One system call after each launch of an executor, and those of the holder.
+- **Tests.** `test_node_reports_a_failed_write_back_that_its_killed_executor_missed` and `test_stop_reports_a_failed_write_back_after_a_kill_of_the_pool_process`;
   `test_stop_reports_a_failed_write_back_while_no_process_had_the_file_open` is a strict expected failure.
+  `test_down_repeats_the_failed_writes_that_only_another_program_saw` now kills the holder too, which would otherwise see the error first.

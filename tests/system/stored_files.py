@@ -3,12 +3,14 @@
 import collections
 import os
 import random
+import signal
 import struct
 import subprocess
 import uuid
+from contextlib import suppress
 from pathlib import Path
 
-from rack_driver import RACKPOOL
+from rack_driver import RACKPOOL, is_running, list_processes, wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parents[1] / "migration/fixtures"
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -108,6 +110,18 @@ class Machine:
 
     def close(self):
         self.process.communicate()
+
+
+def kill_pool_holder(pool_file):
+    """Kills the process that has `pool_file` open in case its writer is killed."""
+    def has_file_open(pid):
+        with suppress(OSError):
+            return any(os.path.samefile(path, pool_file)
+                       for path in Path(f"/proc/{pid}/fd").iterdir())
+
+    [pid] = filter(has_file_open, list_processes("pool-holder"))
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not is_running(pid))
 
 
 def read_superblock(pool_file):

@@ -11,7 +11,7 @@ import time
 import pytest
 
 from rack_driver import EXIT_CORRUPT, EXIT_OTHER, IS_SANITIZED, is_running, needs_root, wait_until
-from stored_files import Machine, zero_page
+from stored_files import Machine, kill_pool_holder, zero_page
 
 pytestmark = needs_root
 
@@ -234,6 +234,7 @@ def test_down_repeats_the_failed_writes_that_only_another_program_saw(disk, crea
         with disk.fail_writes():
             for key, value in VALUES.items():
                 rack.put_value(key, value)
+            kill_pool_holder(pool_file)
             rack.run_command("fault", "kill", "--pool")
             rack.run_command("fault", "kill", "--all")
         assert subprocess.run(["sync", pool_file], capture_output=True).returncode != 0

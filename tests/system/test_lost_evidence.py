@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
 
 import pytest
 
@@ -11,26 +12,82 @@ import test_missing_pool
 from expected_failures import expect_promise, mark_known_issue
 from rack_driver import (EXIT_CORRUPT, EXIT_OTHER, is_running, list_processes, needs_root,
                          wait_until)
-from stored_files import copy_file, zero_page
+from stored_files import copy_file, kill_pool_holder, zero_page
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
 from test_generation_records import create_stale_copy
-from test_kept_pool import crash_pool_process, keep_pool, save_value
+from test_kept_pool import (SNAPSHOT, assert_restarts_in_memory, crash_pool_process, keep_pool,
+                            list_session_pids, save_value)
 from test_missing_pool import remove_shared_memory
 
 pytestmark = needs_root
 unprivileged_rack = test_missing_pool.unprivileged_rack
 
 
-@mark_known_issue("Only a clean stop saves a snapshot, and logind deletes the pool file.")
-def test_pool_of_a_killed_pool_process_survives_a_logout(unprivileged_rack):
+def list_holder_pids(machine):
+    return sorted(set(list_processes("pool-holder")) & set(list_session_pids(machine)))
+
+
+def kill_writer(rack, machine, transport):
+    """Leaves the pool in use, with no process but its holder."""
+    pids = set(list_session_pids(machine)) - set(list_holder_pids(machine))
+    if transport == "file":
+        # A node would replace the executor, and the executor would stop a pool without nodes.
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for pid in pids:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal_number)
+        wait_until(lambda: not any(map(is_running, pids)))
+    else:
+        crash_pool_process(rack)
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_pool_of_a_killed_pool_process_survives_a_logout(unprivileged_rack, transport):
+    rack, machine = unprivileged_rack
+    save_value(rack, transport=transport)
+    kill_writer(rack, machine, transport)
+    remove_shared_memory(machine)
+    keep_pool(rack)
+    wait_until(lambda: not list_session_pids(machine))
+    assert_restarts_in_memory(rack, machine, transport=transport)
+
+
+@pytest.mark.parametrize("is_session_killed", [True, False], ids=["killed", "outside_the_session"])
+def test_holder_saves_the_pool_without_a_command(unprivileged_rack, is_session_killed):
     rack, machine = unprivileged_rack
     save_value(rack, transport="tcp")
     crash_pool_process(rack)
+    [holder_pid] = list_holder_pids(machine)
+    if is_session_killed:
+        os.kill(holder_pid, signal.SIGTERM)
+    else:
+        remove_shared_memory(machine)
+    wait_until(lambda: not is_running(holder_pid))
+    assert (rack.directory / SNAPSHOT).exists()
     remove_shared_memory(machine)
     keep_pool(rack)
+    assert_restarts_in_memory(rack, machine, transport="tcp")
+
+
+@mark_known_issue("No process is left that could copy the memory.")
+def test_pool_without_any_process_survives_a_logout(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    test_missing_pool.save_value_and_log_out(rack, machine)
     result = rack.run_command("up", check=False)
     expect_promise("was deleted with its values" not in result.stderr, result.stderr)
     assert rack.get_value("key") == b"saved"
+
+
+def test_restarts_and_down_leave_no_holder(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack, transport="tcp")
+    for _ in range(3):
+        rack.run_command("fault", "restart", "--pool")
+    wait_until(lambda: len(list_holder_pids(machine)) == 1)
+    crash_pool_process(rack)
+    rack.run_command("down", reap_timeout=0)
+    wait_until(lambda: not list_session_pids(machine))
+    rack.assert_removed()
 
 
 def lose_writes_unseen(disk, rack, pool_file, kill_executor):
@@ -62,10 +119,21 @@ def test_node_reports_a_failed_write_back_that_its_killed_executor_missed(disk, 
     assert result.returncode == EXIT_OTHER and "failed writes" in result.stderr
 
 
+@pytest.mark.parametrize("transport", ["tcp", "native"])
+def test_stop_reports_a_failed_write_back_after_a_kill_of_the_pool_process(disk, create_rack,
+                                                                           transport):
+    pool_file = disk.mount_point / "pool"
+    rack = create_rack().start_nodes(1, "32MiB", None, pool_file=pool_file, transport=transport)
+    lose_writes_unseen(disk, rack, pool_file, lambda: crash_pool_process(rack))
+    result = rack.run_command("down", check=False)
+    assert result.returncode == EXIT_OTHER and "failed writes" in result.stderr
+
+
 @mark_known_issue("Linux reports a failed write-back only once to descriptions that open later.")
 def test_stop_reports_a_failed_write_back_while_no_process_had_the_file_open(disk, create_rack):
     pool_file = disk.mount_point / "pool"
     rack = create_rack().start_nodes(1, "32MiB", None, pool_file=pool_file, transport="tcp")
+    kill_pool_holder(pool_file)
     lose_writes_unseen(disk, rack, pool_file, lambda: crash_pool_process(rack))
     expect_promise(rack.run_command("down", check=False).returncode != 0, "down has succeeded")
 

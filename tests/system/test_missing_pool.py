@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from rack_driver import EXIT_NOT_FOUND, RACKPOOL, Rack, needs_root
-from stored_files import Machine
+from stored_files import Machine, kill_pool_holder
 
 pytestmark = needs_root
 
@@ -76,7 +76,9 @@ def remove_shared_memory(machine):
 def save_value_and_log_out(rack, machine, pool_file=None):
     rack.start_nodes(1, "16MiB", pool_file=pool_file, transport="tcp")
     rack.put_value("key", b"saved")
-    # A pool process that stops cleanly saves a snapshot.
+    # A pool process that stops cleanly saves a snapshot, and so does the holder of a killed one.
+    if pool_file is None:
+        kill_pool_holder(f"/proc/{machine.process.pid}/root{(rack.directory / 'pool').readlink()}")
     rack.run_command("fault", "kill", "--pool")
     remove_shared_memory(machine)
     rack.run_command("down", "--keep-pool", reap_timeout=0)

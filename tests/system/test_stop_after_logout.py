@@ -5,20 +5,16 @@ import subprocess
 import pytest
 
 import test_missing_pool
-from expected_failures import expect_promise, mark_known_issue
-from rack_driver import needs_root, wait_until
-from test_kept_pool import list_session_pids, save_value
+from rack_driver import EXIT_OTHER, needs_root
+from test_kept_pool import save_value
 from test_missing_pool import remove_shared_memory
 
 pytestmark = needs_root
 unprivileged_rack = test_missing_pool.unprivileged_rack
 
 
-@pytest.mark.parametrize("transport", ["file", "tcp"])
-@pytest.mark.parametrize("has_logout", [
-    pytest.param(False, id="control"),
-    pytest.param(True, id="trigger", marks=mark_known_issue(
-        "The stop of a deleted pool does not check the disk space."))])
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+@pytest.mark.parametrize("has_logout", [False, True], ids=["control", "trigger"])
 def test_values_survive_a_stop_beside_a_full_disk(unprivileged_rack, tmp_path, transport,
                                                   has_logout):
     rack, machine = unprivileged_rack
@@ -35,10 +31,14 @@ def test_values_survive_a_stop_beside_a_full_disk(unprivileged_rack, tmp_path, t
     run_in_machine('fallocate -l $(($(df -B1 --output=avail "$0" | tail -1) - 300000)) "$0/fill"')
     if has_logout:
         remove_shared_memory(machine)
-    stop = rack.run_command("down", "--keep-pool", reap_timeout=0, check=False)
-    wait_until(lambda: stop.returncode != 0 or not list_session_pids(machine))
+    for _ in range(2):
+        stop = rack.run_command("down", "--keep-pool", reap_timeout=0, check=False)
+        assert stop.returncode == EXIT_OTHER and "only in" in stop.stderr
+    # Another logout follows the failure.
+    if has_logout:
+        remove_shared_memory(machine)
     run_in_machine('rm "$0/fill"')
-    rack.run_command("down", "--keep-pool", reap_timeout=0, check=False)
-    start = rack.run_command("up", nodes=1, pool_size="16MiB", transport=transport, check=False)
-    expect_promise(start.returncode == 0 and rack.get_value("key") == b"saved",
-                   f"down exited with {stop.returncode} ({stop.stderr!r}); up: {start.stderr}")
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    remove_shared_memory(machine)
+    rack.run_command("up", nodes=1, pool_size="16MiB", transport=transport)
+    assert rack.get_value("key") == b"saved"

@@ -14,6 +14,7 @@
 #include "core/fabric/transport/file/executor_launcher.h"
 #include "core/fabric/transport/file/file_executor.h"
 #include "core/pool/pool_counters.h"
+#include "core/pool/pool_holder.h"
 
 namespace rackpool {
 namespace {
@@ -55,23 +56,26 @@ void send_start_response(const Status& status) {
   send(STDIN_FILENO, &response, sizeof response, MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
+// Returns whether it has succeeded.
+bool serve_and_save_pool(const std::filesystem::path& path, std::span<char*> arguments) {
+  const PoolHolder holder = PoolHolder::start_for_memory_pool(path, arguments);
+  const std::optional<SnapshotWriter> snapshot_writer =
+      SnapshotWriter::open(path).value_or(std::nullopt);
+  const bool is_saver = snapshot_writer && snapshot_writer->get_file().try_lock_as_saver();
+  const Status status = catch_exceptions([&] {
+    return run_file_executor(path, raise_tokens_of_stopped_file, [] { send_start_response({}); });
+  });
+  send_start_response(status);
+  // The pool's last user repeats a save that has failed, and reports the error.
+  return status && (!is_saver || snapshot_writer->save_snapshot());
+}
+
 }  // namespace
 }  // namespace rackpool
 
 int main(int argc, char** argv) {
-  using namespace rackpool;
   if (argc != 2) return 2;
-  reset_process_state();
-  const std::optional<SnapshotWriter> snapshot_writer =
-      SnapshotWriter::open(argv[1]).value_or(std::nullopt);
-  const bool is_saver = snapshot_writer && snapshot_writer->get_file().try_lock_as_saver();
-  const Status status = catch_exceptions([&] {
-    return run_file_executor(argv[1], raise_tokens_of_stopped_file,
-                             [] { send_start_response({}); });
-  });
-  send_start_response(status);
-  // The pool's last user repeats a save that has failed, and reports the error.
-  const bool has_succeeded = status && (!is_saver || snapshot_writer->save_snapshot());
+  rackpool::reset_process_state();
   // The leak sanitizer's check at exit needs ptrace, which PR_SET_DUMPABLE has denied.
-  _exit(has_succeeded ? 0 : 1);
+  _exit(rackpool::serve_and_save_pool(argv[1], std::span(argv, argc)) ? 0 : 1);
 }

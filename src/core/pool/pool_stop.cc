@@ -2,9 +2,11 @@
 
 #include "core/base/backoff.h"
 #include "core/base/errors.h"
+#include "core/base/snapshot_names.h"
 #include "core/fabric/pool_file/pool_snapshot.h"
 #include "core/fabric/transport/file/executor_presence.h"
 #include "core/fabric/transport/file/file_pool.h"
+#include "core/pool/pool_holder.h"
 
 namespace rackpool {
 namespace {
@@ -49,21 +51,14 @@ Status stop_unused_pool(const PoolFile& file) {
 
 }  // namespace
 
-Result<bool> is_session_abandoned(const PoolFile& file) {
-  RACKPOOL_ASSIGN(superblock, read_superblock(file));
-  if (!superblock.is_in_use() || file.has_writer() || is_pool_in_use(file)) return false;
-  // The session may have ended since the first read.
-  RACKPOOL_ASSIGN(latest, read_superblock(file));
-  return latest == superblock;
-}
-
 Status complete_pool_stop(const std::filesystem::path& path) {
   const Result<PoolFile> file = PoolFile::open_unverified(path);
-  if (has_error(file, ErrorCode::not_found)) return {};
   if (file && file->get_geometry().is_native != 0) return {};
-  const Status status = file.and_then(stop_unused_pool);
-  // `rackpool down` may have removed the pool meanwhile.
-  if (status || has_error(status, ErrorCode::not_found)) return {};
+  Status status = file.and_then(stop_unused_pool);
+  // A logout or `rackpool down` has removed the file.
+  if (has_error(status, ErrorCode::not_found))
+    status = save_held_pool(path.parent_path() / kSnapshotDirectoryPath);
+  if (status) return {};
   return make_error(status.error().code,
                     concatenate("pool file ", path, " will not survive a reboot until 'rackpool ",
                                 "down --keep-pool' succeeds: ", status.error().message));

@@ -7,11 +7,6 @@
 
 namespace rackpool {
 
-class PoolFile;
-
-// Whether `file` has an open session that no executor or node is going to end.
-[[nodiscard]] Result<bool> is_session_abandoned(const PoolFile& file);
-
 // Does nothing unless `path` is a `file` pool that nobody uses. Returns once that survives a
 // reboot: it waits for the executor, which may end with the caller's PID namespace, and repeats
 // each step that the executor has not completed.

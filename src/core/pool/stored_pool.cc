@@ -5,11 +5,11 @@
 #include "core/base/errors.h"
 #include "core/fabric/pool_file/pool_snapshot.h"
 #include "core/fabric/pool_file/write_session.h"
+#include "core/fabric/transport/file/executor_presence.h"
 #include "core/index/slot.h"
 #include "core/pool/exited_nodes.h"
 #include "core/pool/migration/migration.h"
 #include "core/pool/pool_counters.h"
-#include "core/pool/pool_stop.h"
 #include "core/pool/stored_layout.h"
 
 namespace rackpool {

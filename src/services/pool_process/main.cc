@@ -16,6 +16,7 @@
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/pool_file/pool_snapshot.h"
 #include "core/pool/pool_counters.h"
+#include "core/pool/pool_holder.h"
 #include "core/pool/stored_pool.h"
 #include "rackpool/pool.h"
 #include "services/daemon/layout.h"
@@ -70,11 +71,14 @@ Result<int> serve_connections(const PoolServerOptions& options, const sigset_t& 
 }
 
 // Returns the exit code.
-Result<int> serve_until_signal(const PoolServerOptions& options) {
+Result<int> serve_until_signal(const PoolServerOptions& options, std::span<char*> arguments) {
   RACKPOOL_TRY(reserve_standard_descriptors());
   const sigset_t signals = prepare_server_process();
   RACKPOOL_TRY(migrate_pool(options.pool_file));
   RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
+  const PoolHolder holder = file.is_in_memory()
+                                ? PoolHolder::start_for_memory_pool(options.pool_file, arguments)
+                                : PoolHolder::start_for_disk_pool(options.pool_file, arguments);
   RACKPOOL_ASSIGN(snapshot_writer, SnapshotWriter::open(options.pool_file));
   Result<int> exit_code = file.get_geometry().is_native != 0
                               ? serve_mailboxes(options.pool_file, signals)
@@ -108,6 +112,6 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return parser.exit(error) == 0 ? 0 : 2;
   }
-  return rackpool::tcp::report_result(
-      rackpool::catch_exceptions([&] { return rackpool::tcp::serve_until_signal(options); }));
+  return rackpool::tcp::report_result(rackpool::catch_exceptions(
+      [&] { return rackpool::tcp::serve_until_signal(options, std::span(argv, argc)); }));
 }

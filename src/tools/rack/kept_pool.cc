@@ -11,6 +11,7 @@
 #include "core/base/file_descriptor.h"
 #include "core/base/snapshot_names.h"
 #include "core/pool/attached_nodes.h"
+#include "core/pool/pool_holder.h"
 #include "core/pool/stored_pool.h"
 #include "rackpool/pool.h"
 #include "services/support/file_replacement.h"
@@ -73,8 +74,9 @@ Status enable_pool_snapshots(const RackLayout& rack) {
 Status save_kept_pool(const RackLayout& rack) {
   const fs::path link = rack.directory / "pool";
   if (!has_memory_pool_link(rack.directory)) return {};
-  // After a logout, only an executor that still has the file open can save it.
+  // After a logout, only an executor or its holder still has the file open, and can save it.
   if (!fs::exists(link)) {
+    RACKPOOL_TRY(save_held_pool(get_snapshot_directory(rack)));
     lock_snapshot_directory(rack);
     return {};
   }
@@ -102,6 +104,7 @@ Status stop_process_of_deleted_pool(const RackLayout& rack) {
   // A kill would lose the pool, so the copy has no timeout.
   while (!process->wait_for_exit(std::chrono::steady_clock::now() + std::chrono::seconds(1))) {
   }
+  RACKPOOL_TRY(save_held_pool(get_snapshot_directory(rack)));
   if (fs::exists(get_snapshot_directory(rack) / kSnapshotName)) return {};
   return make_error(ErrorCode::io_error,
                     concatenate("the pool process could not save the pool, whose file was ",
@@ -109,6 +112,7 @@ Status stop_process_of_deleted_pool(const RackLayout& rack) {
 }
 
 Status persist_unused_pool(const RackLayout& rack) {
+  wait_for_disk_holder(rack.directory / "pool");
   RACKPOOL_TRY(end_interrupted_session(rack.directory / "pool"));
   return lock_rack(rack).and_then([&](const FileDescriptor&) { return save_kept_pool(rack); });
 }
@@ -139,6 +143,7 @@ Status load_kept_pool(const RackLayout& rack) {
   RACKPOOL_TRY(close_moved_pool(rack));
   RACKPOOL_TRY(migrate_moved_pool(rack, get_snapshot_directory(rack)));
   if (fs::status(link, error).type() != fs::file_type::not_found) return {};
+  RACKPOOL_TRY(save_held_pool(get_snapshot_directory(rack)));
   const FileDescriptor lock = lock_snapshot_directory(rack);
   const fs::path snapshot_path = get_snapshot_directory(rack) / kSnapshotName;
   if (!fs::exists(snapshot_path)) return {};

@@ -141,6 +141,18 @@ Result<std::optional<SnapshotWriter>> SnapshotWriter::open(const fs::path& path)
   return SnapshotWriter(std::move(*file), std::move(*directory));
 }
 
+bool SnapshotWriter::is_file_deleted() const { return is_deleted(file_.get_descriptor()); }
+
+bool SnapshotWriter::has_snapshot(const Superblock& superblock) const {
+  const Result<PoolFile> existing = PoolFile::open_unverified(directory_.path / kSnapshotName);
+  return existing && read_superblock(*existing) == superblock;
+}
+
+bool SnapshotWriter::needs_snapshot() const {
+  const Result<Superblock> superblock = read_superblock(file_);
+  return !is_deleted(directory_.descriptor.get()) && superblock && !has_snapshot(*superblock);
+}
+
 Status SnapshotWriter::save_snapshot() const {
   // A description of its own, whose lock ends with this call.
   const auto lock = ProcessLocalDescriptor::create(
@@ -156,10 +168,8 @@ Status SnapshotWriter::save_snapshot() const {
   RACKPOOL_ASSIGN(superblock, read_superblock(file_));
   if (superblock.state != PoolFileState::clean && superblock.state != PoolFileState::created)
     return {};
-  const Result<PoolFile> existing = PoolFile::open_unverified(directory_.path / kSnapshotName);
   // Its writer may have been killed before this step.
-  if (existing && read_superblock(*existing) == superblock)
-    return synchronise_directory(directory_);
+  if (has_snapshot(superblock)) return synchronise_directory(directory_);
   unlinkat(lock.get(), kPartialSnapshotName, 0);
   Status status = write_snapshot(file_, superblock, directory_);
   unlinkat(lock.get(), kPartialSnapshotName, 0);

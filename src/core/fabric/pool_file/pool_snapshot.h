@@ -32,6 +32,10 @@ class SnapshotWriter {
       const std::filesystem::path& path);
 
   [[nodiscard]] const PoolFile& get_file() const { return file_; }
+  [[nodiscard]] const SnapshotDirectory& get_directory() const { return directory_; }
+  [[nodiscard]] bool is_file_deleted() const;
+  // False once the pool has been given up, or the directory has the snapshot of its current state.
+  [[nodiscard]] bool needs_snapshot() const;
 
   // Copies the pool durably, unless the directory has that snapshot or the file is in use. It holds
   // no lock on the file, and gives up once a session begins.
@@ -40,6 +44,8 @@ class SnapshotWriter {
  private:
   SnapshotWriter(PoolFile file, SnapshotDirectory directory)
       : file_(std::move(file)), directory_(std::move(directory)) {}
+
+  [[nodiscard]] bool has_snapshot(const Superblock& superblock) const;
 
   PoolFile file_;
   SnapshotDirectory directory_;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/base/backoff.h"
+#include "core/base/errors.h"
 
 namespace rackpool {
 
@@ -17,6 +18,14 @@ bool is_pool_in_use(const PoolFile& file) {
       return true;
   }
   return false;
+}
+
+Result<bool> is_session_abandoned(const PoolFile& file) {
+  RACKPOOL_ASSIGN(superblock, read_superblock(file));
+  if (!superblock.is_in_use() || file.has_writer() || is_pool_in_use(file)) return false;
+  // The session may have ended since the first read.
+  RACKPOOL_ASSIGN(latest, read_superblock(file));
+  return latest == superblock;
 }
 
 void wait_for_unused_executor(const PoolFile& file) {

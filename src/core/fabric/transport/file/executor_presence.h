@@ -15,6 +15,9 @@ namespace rackpool {
 // `file` itself do not count.
 [[nodiscard]] bool is_pool_in_use(const PoolFile& file);
 
+// Whether `file` has an open session that no executor or node is going to end.
+[[nodiscard]] Result<bool> is_session_abandoned(const PoolFile& file);
+
 // Returns once no executor of a `file` pool exists, or the pool is in use. After the pool's last
 // node has ended, the file is then marked as clean, unless its executor has failed.
 void wait_for_unused_executor(const PoolFile& file);
