@@ -72,7 +72,7 @@ def test_only_the_core_can_reach_pool_memory():
                  "core/pool/stored_pool.h", "core/pool/attached_nodes.h",
                  "core/node/node_ids.h", "core/node/pool_resize.h",
                  "core/node/scan_amender.h", "core/node/tenant_quotas.h",
-                 "core/pool/file_scan.h",
+                 "core/pool/file_scan.h", "core/pool/pool_holder.h",
                  "core/node/batch_calls.h", "core/fabric/transport/tcp/byte_queue.h"}
     # This header exposes the raw bytes of a stopped pool.
     conversion_include = (Path("src/tools/rack/pool_conversion.cc"),

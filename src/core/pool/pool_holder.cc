@@ -34,9 +34,9 @@ constexpr Duration kPollInterval = 100ms;
 constexpr off_t kRequestLock = 0;
 constexpr off_t kResponseLock = 1;
 constexpr off_t kFailureLock = 2;
-// Each holder locks one byte from here on, of that directory or of a file on a disk. A newer
-// holder's byte is higher. All locks of LockableFile are lower.
-constexpr off_t kHolderLocks = off_t{1} << 56;
+// Each holder locks one byte from here on, of that directory or, for a file on a disk, of the one
+// that contains its path. A newer holder's byte is higher.
+constexpr off_t kHolderLocks = 3;
 constexpr off_t kUnboundedLength = 0;
 
 bool try_set_lock(int descriptor, short type, off_t start, off_t length = 1) {
@@ -177,7 +177,8 @@ void hold_memory_pool(const fs::path& path, FileDescriptor& socket) {
 void hold_disk_pool(const fs::path& path, FileDescriptor& socket) {
   const Result<PoolFile> file = PoolFile::open_unverified(path);
   if (!file) return;
-  register_holder(file->get_descriptor(), socket);
+  const auto directory = ProcessLocalDescriptor::open(path.parent_path(), O_RDONLY | O_DIRECTORY);
+  register_holder(directory.get(), socket);
   while (!wait_until_readable(socket, 1h)) {
   }
   const Result<Superblock> superblock = read_superblock(*file);
@@ -271,10 +272,8 @@ Status save_held_pool(const fs::path& snapshot_directory) {
                   " are available; free some space, and repeat the command"));
 }
 
-void wait_for_disk_holder(const fs::path& path) {
-  const Result<PoolFile> file = PoolFile::open_unverified(path);
-  Backoff backoff(get_system_runtime(), 1ms, 10ms);
-  while (file && has_holder(file->get_descriptor()) && !file->has_writer()) backoff.sleep();
+bool has_disk_holder(const fs::path& directory) {
+  return has_holder(ProcessLocalDescriptor::open(directory, O_RDONLY | O_DIRECTORY).get());
 }
 
 }  // namespace rackpool

@@ -40,7 +40,8 @@ class PoolHolder {
 // `snapshot_directory`, unless the pool is in use. After a failure the holder still has the values.
 [[nodiscard]] Status save_held_pool(const std::filesystem::path& snapshot_directory);
 
-// Waits until the holder of a killed writer has recorded the write errors of the file `path`.
-void wait_for_disk_holder(const std::filesystem::path& path);
+// Whether a holder of a file on a disk, whose `path` was in `directory`, still has to record
+// errors.
+[[nodiscard]] bool has_disk_holder(const std::filesystem::path& directory);
 
 }  // namespace rackpool

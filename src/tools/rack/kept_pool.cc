@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
@@ -16,6 +17,7 @@
 #include "rackpool/pool.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
+#include "tools/rack/device_memory.h"
 #include "tools/rack/memory_pool.h"
 #include "tools/rack/moved_pool_migration.h"
 #include "tools/rack/process.h"
@@ -111,10 +113,26 @@ Status stop_process_of_deleted_pool(const RackLayout& rack) {
                                 "deleted; see ", rack.get_pool_process().get_log_file()));
 }
 
+Status end_abandoned_session(const RackLayout& rack) {
+  while (has_disk_holder(rack.directory) && !find_process_id(rack.get_pool_process()))
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  return end_interrupted_session(rack.directory / "pool");
+}
+
 Status persist_unused_pool(const RackLayout& rack) {
-  wait_for_disk_holder(rack.directory / "pool");
-  RACKPOOL_TRY(end_interrupted_session(rack.directory / "pool"));
+  RACKPOOL_TRY(end_abandoned_session(rack));
   return lock_rack(rack).and_then([&](const FileDescriptor&) { return save_kept_pool(rack); });
+}
+
+Status save_pool_of_dead_process(const RackLayout& rack) {
+  if (!has_pool_process(rack) || find_process_id(rack.get_pool_process())) return {};
+  RACKPOOL_TRY(persist_unused_pool(rack));
+  const Result<FileDescriptor> lock = lock_rack(rack);
+  RACKPOOL_TRY(lock);
+  for (const std::uint32_t id : list_local_devices(rack)) {
+    if (find_process_id(rack.get_device(id))) return {};
+  }
+  return save_device_snapshots(rack);
 }
 
 Status join_with_retained_snapshot(const RackLayout& rack,

@@ -17,9 +17,15 @@ namespace rackpool::rack {
 [[nodiscard]] Status save_kept_pool(const daemon::RackLayout& rack);
 // Lets a pool process whose file a logout has deleted save the snapshot and exit.
 [[nodiscard]] Status stop_process_of_deleted_pool(const daemon::RackLayout& rack);
+// As `end_interrupted_session`, once the holder of a killed pool process has recorded any write
+// error. It needs no lock.
+[[nodiscard]] Status end_abandoned_session(const daemon::RackLayout& rack);
 // Takes the rack's lock. Waits until the executor of an unused pool has written it to a disk, and
 // fails if that write fails again when repeated. Does nothing to a pool that is in use.
 [[nodiscard]] Status persist_unused_pool(const daemon::RackLayout& rack);
+// Takes the rack's lock. Saves the pool or the devices of a rack whose pool processes have ended,
+// as their clean stop would have.
+[[nodiscard]] Status save_pool_of_dead_process(const daemon::RackLayout& rack);
 // Takes the rack's lock if a snapshot exists. A session that `join_pool` begins keeps that
 // snapshot, also if the rack's nodes have left without `down --keep-pool`.
 [[nodiscard]] Status join_with_retained_snapshot(const daemon::RackLayout& rack,

@@ -11,7 +11,6 @@
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/units.h"
-#include "core/pool/pool_holder.h"
 #include "core/pool/stored_pool.h"
 #include "services/container/container.h"
 #include "services/daemon/client.h"
@@ -235,8 +234,7 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
     wait_for_device_locks(rack);
     RACKPOOL_TRY(remove_memory_pool(rack.directory));
   }
-  wait_for_disk_holder(rack.directory / "pool");
-  Status persistence = end_interrupted_session(rack.directory / "pool");
+  Status persistence = end_abandoned_session(rack);
   RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy, options.keeps_pool));
   if (persistence && options.keeps_pool) persistence = save_kept_pool(rack);
   if (persistence && options.keeps_pool) persistence = save_device_snapshots(rack);
