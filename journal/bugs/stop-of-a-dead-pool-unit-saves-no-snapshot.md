@@ -1,12 +1,21 @@
-# Stopping `rackpool-pool.service` while its process is dead saves no snapshot
+# Stopping `rackpool-pool.service` while its process was dead saved no snapshot
 
-**Found by** the model-run work on the snapshots of stopped pools, from the code. **The fix is open** (D6), and it has not been reproduced under systemd.
+**Found by** the model-run work on the snapshots of stopped pools, from the code.
 
-**How it would show.** The pool process of a pool in memory has been killed, and the unit is stopped before its restart 1 s later, as by a shutdown. The pool stays
-only in memory, so the reboot loses it. A start that fails does save a snapshot.
+**How it showed.** The pool process or device has been killed, and the unit is stopped before its restart 1 s later, as by a shutdown. The pool stays
+only in memory, so the reboot loses it. A `pool.file` on a disk stays in use, and is refused after the reboot.
 
-**Cause.** Only the pool process saves the snapshot, when it gets the unit's signal. The unit has no `ExecStop` or `ExecStopPost`.
+**Cause.** Only the pool process saved the snapshot, when it got the unit's signal.
 
-**Fix idea, not tried.** An `ExecStopPost` that saves the pool. It also runs before each automatic restart, which it must not delay by a copy of the pool.
+**Fix.** The unit wants `rackpool-pool-snapshot.service`, which runs no process and stops once it is unneeded. Its `ExecStop`, `rackpool save-pool`, ends the
+interrupted session and saves the snapshot, unless a pool process runs.
 
-**Test:** none, because it needs systemd. Run `systemctl kill -s KILL rackpool-pool; systemctl stop rackpool-pool`, and look for `nodes/pool.snapshot/pool` in the rack directory.
+| Option | Why not |
+|---|---|
+| `ExecStopPost` | It runs after the kill, where it delays the automatic restart by a copy of the pool, and not at a stop during the restart's delay |
+| `PartOf=` for the second unit | It also propagates restarts |
+
+**Cost.** A fifth unit. `systemctl stop rackpool-pool` returns before that save ends, but a shutdown and the next start wait for it.
+
+**Tests.** `test_values_of_a_dead_pool_process_survive_the_stop_of_its_unit` runs the unit's command. The units ran once under a user instance of systemd 252: a kill and a
+manual restart left the second unit active, and a stop or the manager's exit 0.2 s after a kill saved the snapshot.

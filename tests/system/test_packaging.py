@@ -110,7 +110,7 @@ def test_debian_package_runs_a_container(create_rack, tmp_path):
     assert (root / "usr/share/bash-completion/completions/rackpool").is_file()
     assert (root / "usr/share/doc/rackpool/CHANGELOG.md").is_file()
     units = list(root.glob("lib/systemd/system/*.service"))
-    assert len(units) == 4
+    assert len(units) == 5
     for unit in units:
         unit.write_text(unit.read_text().replace("=/usr/bin/", f"={root}/usr/bin/"))
         verification = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True)

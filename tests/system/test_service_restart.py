@@ -75,7 +75,7 @@ def test_values_survive_a_reboot_with_the_packaged_settings(create_rack, tmp_pat
 
 @needs_root
 def test_values_of_a_pool_process_survive_a_reboot(create_rack):
-    """rackpool-pool.service stops it with SIGTERM, and runs no command."""
+    """rackpool-pool.service stops it with SIGTERM."""
     rack, options = create_rack(), {"listen": "127.0.0.1:0", "nodes": 1, "pool_size": "16MiB"}
     rack.run_command("pool", "--detach", **options)
     rack.run_command("node", "--detach")
@@ -87,6 +87,31 @@ def test_values_of_a_pool_process_survive_a_reboot(create_rack):
     reboot_machine(rack)
     rack.run_command("pool", "--detach", **options)
     assert rack.run_command("list").stdout == b"key\n"
+
+
+@needs_root
+@pytest.mark.parametrize("device_count", [1, 3])
+def test_values_of_a_dead_pool_process_survive_the_stop_of_its_unit(create_rack, device_count):
+    assert re.search(r"(?m)^Wants=.*rackpool-pool-snapshot.service",
+                     (UNIT_DIRECTORY / "rackpool-pool.service").read_text())
+    [command] = re.findall(r"(?m)^ExecStop=/usr/bin/rackpool (.*)",
+                           (UNIT_DIRECTORY / "rackpool-pool-snapshot.service").read_text())
+    rack = create_rack()
+    options = {"nodes": 1, "pool_size": "64MiB", "transport": "tcp", "devices": device_count,
+               "pool_threads": 1}
+    rack.run_command(command)
+    rack.run_command("up", **options)
+    # A snapshot of the running pool would lack the value.
+    rack.run_command(command)
+    rack.put_value("key", b"saved")
+    rack.run_command("leave")
+    rack.run_command("fault", "kill", "--pool")
+    rack.run_command(command)
+    subprocess.run(["umount", "--lazy", rack.directory / (
+        "pool-memory" if device_count == 1 else "device-memory.tmpfs")], check=True)
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    rack.run_command("up", **options)
+    assert rack.get_value("key") == b"saved"
 
 
 @needs_root

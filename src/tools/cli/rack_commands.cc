@@ -51,6 +51,17 @@ class SuperviseCommand : public Command {
   }
 };
 
+// Only rackpool-pool-snapshot.service runs it, so the help omits it.
+class SavePoolCommand : public Command {
+ public:
+  void add_options(CLI::App& parser) override { parser.group(""); }
+
+  Result<int> run_command(const GlobalOptions& options) override {
+    RACKPOOL_TRY(rack::save_pool_of_dead_process({options.rack_directory}));
+    return 0;
+  }
+};
+
 class DownCommand : public Command {
  public:
   void add_options(CLI::App& parser) override {
@@ -183,6 +194,8 @@ const CommandRegistration<UpCommand> up_registration(
     "up", CommandGroup::rack, "Create a pool and start all its nodes on this machine");
 const CommandRegistration<SuperviseCommand> supervise_registration(
     rack::kSuperviseCommand, CommandGroup::rack, "The background process of 'up --supervise'");
+const CommandRegistration<SavePoolCommand> save_pool_registration(
+    "save-pool", CommandGroup::rack, "Save the pool of a pool process that has died");
 const CommandRegistration<DownCommand> down_registration(
     "down", CommandGroup::rack, "Stop the rack's processes and containers, and remove its pool");
 const CommandRegistration<ProcessCommand<daemon::kPoolScope>> pool_registration(
