@@ -40,13 +40,23 @@ struct Options {
   double updates_per_lookup = 0;
   double start_time = 0;
   double duration_s = 0;
+  // By default, the client takes an application's id, in which `rackpool fault` injects nothing.
+  std::optional<NodeId> node_id;
 };
 
 Options parse_options(const nlohmann::json& json) {
-  return {json.at("client_index"),  json.at("client_count"),       json.at("thread_count"),
-          json.at("key_count"),     json.at("batch_size"),         json.at("zipf_exponent"),
-          json.at("lookups_per_s"), json.at("updates_per_lookup"), json.at("start_time"),
-          json.at("duration_s")};
+  return {json.at("client_index"),
+          json.at("client_count"),
+          json.at("thread_count"),
+          json.at("key_count"),
+          json.at("batch_size"),
+          json.at("zipf_exponent"),
+          json.at("lookups_per_s"),
+          json.at("updates_per_lookup"),
+          json.at("start_time"),
+          json.at("duration_s"),
+          json.contains("node_id") ? std::optional(NodeId{json.at("node_id").get<std::uint32_t>()})
+                                   : std::nullopt};
 }
 
 double read_time() { return Seconds(Clock::now().time_since_epoch()).count(); }
@@ -228,7 +238,7 @@ Status run_clients(const Options& options, Records& records) {
     const std::scoped_lock lock(records.mutex);
     records.fences.emplace_back(read_time() - options.start_time, event.reason);
   };
-  RACKPOOL_ASSIGN(node, Node::join({.on_event = record_fence}));
+  RACKPOOL_ASSIGN(node, Node::join({.node_id = options.node_id, .on_event = record_fence}));
   std::this_thread::sleep_for(Seconds(options.start_time - read_time()));
   std::vector<std::jthread> threads;
   threads.reserve(options.thread_count);
