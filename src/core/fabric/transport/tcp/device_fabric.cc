@@ -9,6 +9,7 @@
 #include "core/fabric/transport/tcp/device_connection.h"
 #include "core/fabric/transport/tcp/endpoint_cache.h"
 #include "core/fabric/transport/tcp/pacer.h"
+#include "core/fabric/transport/tcp/shared_delay.h"
 
 namespace rackpool::tcp {
 namespace {
@@ -20,6 +21,9 @@ using shard::Lane;
 // handshake continues at the connection's first use.
 constexpr Duration kPreconnectTimeout = std::chrono::seconds(5);
 constexpr Duration kMinLastPreconnectTimeout = std::chrono::milliseconds(100);
+
+// A larger rack renews its leases without reads, and has enough threads to congest one device.
+constexpr std::uint64_t kMaxSharedDelayNodeCount = 64;
 
 constexpr std::chrono::microseconds kMaxSpin{1000};
 // A device and lane get another connection while threads share one more often than this.
@@ -68,6 +72,22 @@ DeviceConnection* get_connection(const Call& call) {
   return std::bit_cast<DeviceConnection*>(call.transport_word);
 }
 
+// An empty `load_words` waits for the tail, and a `get_map` is received only between other waits.
+bool is_single_hop_read(const Call& call) {
+  const auto header = shard::WireReader(call.request).read_value<shard::RequestHeader>();
+  return header.type == shard::RequestType::read_lines ||
+         (header.type == shard::RequestType::load_words && header.entry_count != 0);
+}
+
+std::uint64_t count_data_bytes(std::span<Call* const> calls) {
+  std::uint64_t byte_count = 0;
+  for (const Call* const call : calls) {
+    for (const Bytes part : call->payload) byte_count += part.size();
+    for (const MutableBytes output : call->outputs) byte_count += output.size();
+  }
+  return byte_count;
+}
+
 // No call waits for a handshake while its device and lane have an established connection: in a rack
 // whose nodes are joining, that wait outlasts a read section's deadline. Threads share connections
 // instead. See journal/bugs/handshakes-fenced-nodes-of-devices.md.
@@ -76,6 +96,7 @@ class DeviceChannel final : public shard::Channel {
   DeviceChannel(std::shared_ptr<DeviceDirectory> directory, std::uint64_t node_count)
       : directory_(std::move(directory)),
         pacer_(get_system_runtime(), node_count),
+        paces_on_shared_delay_(node_count <= kMaxSharedDelayNodeCount),
         groups_(kGroupCount) {
     if (node_count > 1) connect_devices();
   }
@@ -102,6 +123,7 @@ class DeviceChannel final : public shard::Channel {
 
   void wait(std::span<Call* const> calls, Duration timeout) override {
     const TimePoint deadline = add_saturating(get_system_runtime().get_time(), timeout);
+    const Pacer::Transfer transfer(pacer_, count_data_bytes(calls));
     const auto block = [&] {
       while (!receive_responses(calls, deadline - get_system_runtime().get_time())) {
         if (get_system_runtime().get_time() < deadline) continue;
@@ -248,7 +270,12 @@ class DeviceChannel final : public shard::Channel {
   }
 
   // Only the lease lane's requests are all small.
-  void record_round_trip(Duration duration) {
+  void record_round_trip(const Call& call, Duration duration, TimePoint now) {
+    if (paces_on_shared_delay_) {
+      if (is_single_hop_read(call))
+        pacer_.record_delay(shared_delay_.record_round_trip(call.device, duration, now));
+      return;
+    }
     shortest_round_trip_.store(std::min(shortest_round_trip_.load(), duration));
     pacer_.record_delay(duration - shortest_round_trip_.load());
   }
@@ -257,6 +284,8 @@ class DeviceChannel final : public shard::Channel {
   // Returns whether no call is pending.
   bool receive_responses(std::span<Call* const> calls, Duration timeout) {
     ConnectionList connections;
+    // The first pending call of each.
+    boost::container::small_vector<const Call*, 32> first_calls;
     boost::container::small_vector<pollfd, 32> requests;
     DeviceConnection* shared_connection = nullptr;
     std::uint32_t ticket = 0;
@@ -267,6 +296,7 @@ class DeviceChannel final : public shard::Channel {
       const std::uint32_t previous_ticket = connection->get_poll_end_event().get_ticket();
       if (const std::optional<pollfd> request = connection->try_begin_poll(*call)) {
         connections.push_back(connection);
+        first_calls.push_back(call);
         requests.push_back(*request);
       } else if (call->is_pending()) {
         shared_connection = connection;
@@ -283,13 +313,16 @@ class DeviceChannel final : public shard::Channel {
       const std::optional<Duration> round_trip =
           connections[index]->end_poll(requests[index].revents != 0, now);
       if (round_trip && connections[index]->get_kind() == MessageKind::lease)
-        record_round_trip(*round_trip);
+        record_round_trip(*first_calls[index], *round_trip, now);
     }
     return std::ranges::none_of(calls, &Call::is_pending);
   }
 
   const std::shared_ptr<DeviceDirectory> directory_;
   Pacer pacer_;
+  const bool paces_on_shared_delay_;
+  SharedDelay shared_delay_;
+  // Of all devices, unless `paces_on_shared_delay_`.
   std::atomic<Duration> shortest_round_trip_{Duration::max()};
   Mutex mutex_;
   bool is_closed_ = false;

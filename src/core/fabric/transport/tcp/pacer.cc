@@ -14,15 +14,41 @@ constexpr Duration kToleratedDelay = 5ms;
 constexpr Duration kSaturatedDelay = 15ms;
 constexpr Duration kMaxPause = 4s;
 constexpr std::uint64_t kLargeRackThreadCount = 2048;
+constexpr std::uint64_t kMinTransferBytes = std::uint64_t{128} << 10;
+// A node's own bytes explain as much delay as they take at 4 Gbit/s. On a slower or a shared link,
+// the rest of the delay is paced.
+constexpr Duration kOwnDelayPerByte = 2ns;
+// A round trip that has waited behind a transfer ends within this time after it.
+constexpr Duration kPeakDuration = 100ms;
 
 }  // namespace
+
+Pacer::Transfer::Transfer(Pacer& pacer, std::uint64_t byte_count)
+    : pacer_(pacer), byte_count_(byte_count < kMinTransferBytes ? 0 : byte_count) {
+  if (byte_count_ != 0) pacer_.transfer_bytes_ += byte_count_;
+}
+
+Pacer::Transfer::~Transfer() {
+  if (byte_count_ == 0) return;
+  const std::uint64_t total_bytes = pacer_.transfer_bytes_.fetch_sub(byte_count_);
+  if (total_bytes < pacer_.get_peak_bytes()) return;
+  pacer_.peak_bytes_.store(total_bytes);
+  pacer_.peak_expiry_time_.store(pacer_.runtime_.get_time() + kPeakDuration);
+}
+
+std::uint64_t Pacer::get_peak_bytes() const {
+  const std::uint64_t peak_bytes = peak_bytes_.load();
+  const bool is_recent = peak_bytes != 0 && runtime_.get_time() < peak_expiry_time_.load();
+  return std::max(transfer_bytes_.load(), is_recent ? peak_bytes : 0);
+}
 
 // One retransmission or preemption raises the average by a few milliseconds only. It falls more
 // slowly than it rises, so that paused threads do not all resume when the queue first empties.
 // Concurrent updates may overwrite each other.
 void Pacer::record_delay(Duration delay) {
   const Duration average = queueing_delay_.load();
-  const Duration sample = std::clamp(delay, Duration{}, 2 * average + 20ms);
+  const Duration own_delay = static_cast<std::int64_t>(get_peak_bytes()) * kOwnDelayPerByte;
+  const Duration sample = std::clamp(delay - own_delay, Duration{}, 2 * average + 20ms);
   queueing_delay_.store(average + (sample - average) / (sample > average ? 4 : 16));
 }
 

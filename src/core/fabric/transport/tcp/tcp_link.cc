@@ -27,6 +27,13 @@ constexpr Duration kConnectionRetryInterval = 1s;
 constexpr Duration kOptionalConnectionTimeout = 250ms;
 constexpr int kOptionalConnectionRoundTrips = 8;
 
+template <typename Transfer>
+std::size_t count_line_bytes(std::span<const Transfer> transfers) {
+  std::size_t byte_count = 0;
+  for (const Transfer& transfer : transfers) byte_count += transfer.bytes.size();
+  return byte_count;
+}
+
 }  // namespace
 
 TcpLink::TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
@@ -205,6 +212,7 @@ void TcpLink::execute(std::span<WordOperation> operations) {
 }
 
 void TcpLink::stream_lines(std::span<const LineRead> reads, const ReadObserver& observer) {
+  const Pacer::Transfer transfer(pacer_, count_line_bytes(reads));
   ArenaVector<LineRead> pieces;
   const std::span<const LineRead> transfers = split_transfers(reads, pieces);
   // The tables that precede the segments are mostly empty slots.
@@ -240,6 +248,7 @@ void TcpLink::read_lines_and_words(std::span<const LineRead> reads,
 }
 
 void TcpLink::write_lines(std::span<const LineWrite> writes) {
+  const Pacer::Transfer transfer(pacer_, count_line_bytes(writes));
   ArenaVector<LineWrite> pieces;
   exchange_frames<WriteCodec>(split_transfers(writes, pieces));
 }
@@ -247,9 +256,8 @@ void TcpLink::write_lines(std::span<const LineWrite> writes) {
 std::size_t TcpLink::get_max_commit_bytes() const { return kMaxCommitBytes; }
 
 void TcpLink::commit(std::span<const LineWrite> writes, std::span<WordOperation> operations) {
-  std::size_t total_bytes = 0;
-  for (const LineWrite& write : writes) total_bytes += write.bytes.size();
-  if (operations.empty() || total_bytes > kMaxCommitBytes || writes.size() > kMaxEntryCount)
+  if (operations.empty() || count_line_bytes(writes) > kMaxCommitBytes ||
+      writes.size() > kMaxEntryCount)
     return Link::commit(writes, operations);
   if (exchange_frames<ExecuteCodec>(operations, {}, writes)) return;
   for (WordOperation& operation : operations) operation.result = kAllOnes;
