@@ -12,7 +12,8 @@ that was claimed without memory ignored the reserve.
 **Fix.** A writer's claim reads the file system's free space before and after its allocation, and is undone if less than the reserve remains.
 A cgroup's usage is too expensive to read at a claim, so there a cleaner may use half of the headroom. Stores of pages leave the reserve.
 
-**Wrong guesses.** Four copies of the test on two loaded cores did not fail: slow puts make two claims within 50 ms less likely. A check only after the
+**Wrong guesses.** Four copies of the test on two loaded cores did not fail: slow puts make two claims within 50 ms less likely. With values of 400,000 bytes,
+3 of 10 runs failed before the fix, each with less than a segment available, and 0 of 10 after it. A check only after the
 allocation is safe, but each refused attempt then charged the budget, and held the reserve for a moment.
 
 **Cost.** Two `statvfs` calls for each claimed segment. A device that lacks memory reads the cgroup's files twice for each measurement.
