@@ -118,7 +118,7 @@ Slot TransactionTable::resolve_marker(PoolOffset offset, Slot marker, bool* is_p
 // Each repetition follows the end of another transaction.
 Slot TransactionTable::resolve_slot(SectionStack& sections, PoolOffset offset, Slot slot) const {
   while (slot.is_marker()) {
-    std::optional<SectionGuard> section(std::in_place, sections);
+    std::optional<SectionGuard> section(std::in_place, sections, std::source_location::current());
     if (RACKPOOL_MUTANT(resolve_marker_outside_section)) section.reset();
     slot = resolve_marker(offset, slot);
   }
@@ -321,7 +321,7 @@ void TransactionTable::resume_transactions(Epoch last_epoch) const {
 // A word that is further ahead than any pause, even for a node whose epoch lags, is damage.
 TenantFilter TransactionTable::get_paused_tenants(std::uint64_t pause_word, Epoch epoch) const {
   const std::uint64_t skew =
-      LeaseTiming(layout_.parameters, port_.has_network_latency()).get_max_epoch_skew();
+      compute_lease_timing(layout_, port_.has_network_latency()).get_max_epoch_skew();
   const bool is_active = to_integer(get_last_paused_epoch(pause_word)) + skew - to_integer(epoch) <=
                          2 * skew + get_max_pause_tick_count() * 5 / 4;
   return is_active ? std::bit_cast<PauseFields>(pause_word).tenants : 0;

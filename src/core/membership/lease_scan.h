@@ -23,6 +23,11 @@ class EpochHistory {
   EpochHistory(Duration max_age, Duration max_step, Duration tick_interval,
                Duration min_stall = Duration::max());
 
+  // `max_age` may rise to twice that of the constructor.
+  void set_limits(Duration max_age, Duration min_stall) {
+    max_age_ = max_age;
+    min_stall_ = min_stall;
+  }
   // `now` must have been read after `epoch`, so that no epoch appears older than it is.
   void record(Epoch epoch, TimePoint now);
   // The latest epoch that was seen at least `max_age` ago, or 0.

@@ -24,13 +24,17 @@ Duration compute_slack(const PoolParameters& parameters) {
 
 }  // namespace
 
-bool is_large_rack(const PoolParameters& parameters) {
-  return parameters.node_count > kMaxImmediateRenewalNodeCount;
+bool is_large_rack(std::uint64_t node_count) { return node_count > kMaxImmediateRenewalNodeCount; }
+
+LeaseTiming compute_lease_timing(const Layout& layout, bool has_network_latency) {
+  PoolParameters parameters = layout.parameters;
+  parameters.node_count = layout.get_node_count();
+  return {parameters, has_network_latency};
 }
 
 LeaseTiming::LeaseTiming(const PoolParameters& parameters, bool has_network_latency)
     : parameters(parameters),
-      defers_renewal(is_large_rack(parameters)),
+      defers_renewal(is_large_rack(parameters.node_count)),
       max_heartbeat_age(parameters.renew_deadline),
       max_lease_age(parameters.renew_deadline),
       max_counted_gap(parameters.renew_deadline / 4),

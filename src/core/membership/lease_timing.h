@@ -8,7 +8,7 @@
 
 namespace rackpool {
 
-[[nodiscard]] bool is_large_rack(const PoolParameters& parameters);
+[[nodiscard]] bool is_large_rack(std::uint64_t node_count);
 
 struct LeaseTiming {
   LeaseTiming(const PoolParameters& parameters, bool has_network_latency);
@@ -49,5 +49,8 @@ struct LeaseTiming {
   // How long the extension of a lock outlasts its holder's revocation, at most.
   Duration lock_extension;
 };
+
+// For the rack's current node count, as far as `layout` knows it.
+[[nodiscard]] LeaseTiming compute_lease_timing(const Layout& layout, bool has_network_latency);
 
 }  // namespace rackpool

@@ -14,6 +14,12 @@ Epoch choose_first_epoch(const ReplicaValues& epochs) {
   return Epoch{epochs.is_consistent() ? epochs.get_minimum() : epochs.get_median()};
 }
 
+// A longer `max_lease_age` already allows for a stall.
+Duration get_min_lease_stall(const LeaseTiming& timing) {
+  return timing.max_lease_age > timing.parameters.renew_deadline ? Duration::max()
+                                                                 : timing.min_stall;
+}
+
 }  // namespace
 
 Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& runtime,
@@ -71,17 +77,14 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       layout_(layout),
       runtime_(runtime),
       record_offset_(layout.geometry.get_record_offset(get_node_id(port.get_incarnation()))),
-      timing_(layout.parameters, port.has_network_latency()),
+      timing_(get_timing()),
       epoch_counter_(layout, layout.epoch),
       safe_epoch_counter_(layout, layout.safe_epoch),
       sections_(load_first_epoch(), port),
       history_(timing_.max_heartbeat_age, timing_.max_counted_gap, layout.parameters.tick_interval,
                timing_.min_stall),
-      // A longer `max_lease_age` already allows for a stall.
       lease_history_(timing_.max_lease_age, timing_.max_counted_gap,
-                     layout.parameters.tick_interval,
-                     timing_.max_lease_age > layout.parameters.renew_deadline ? Duration::max()
-                                                                              : timing_.min_stall),
+                     layout.parameters.tick_interval, get_min_lease_stall(timing_)),
       boost_history_(timing_.boost_age, timing_.max_counted_gap, layout.parameters.tick_interval),
       extension_history_(timing_.lock_extension, timing_.lock_extension,
                          layout.parameters.tick_interval),
@@ -126,9 +129,10 @@ void Membership::stop() {
 // A healthy record is two renewals old at most. The scan and the load of its result take a tick
 // each, and two more allow for scheduling delays.
 bool Membership::is_grace_period_stalled() const {
-  const std::uint64_t healthy_lag = 2 * timing_.compute_renewal_interval(port_.get_renewal_cost()) /
-                                        layout_.parameters.tick_interval +
-                                    4;
+  const std::uint64_t healthy_lag =
+      2 * get_timing().compute_renewal_interval(port_.get_renewal_cost()) /
+          layout_.parameters.tick_interval +
+      4;
   return count_lag(safe_epoch_.load(), sections_.get_node_epoch()) > healthy_lag;
 }
 
@@ -177,6 +181,7 @@ std::array<WordOperation, 3> Membership::make_lease_stores() const {
 Duration Membership::run_agent() {
   if (is_detached_) return Worker::kUntilWoken;
   port_.register_thread();
+  update_timing();
   const TimePoint start = runtime_.get_time();
   const Observation observation = observe_pool();
   const TimePoint now = runtime_.get_time();
@@ -198,6 +203,32 @@ Duration Membership::run_agent() {
   }
   iteration_duration_ = runtime_.get_time() - now;
   return compute_agent_delay(start, previous_renewal_time, quiescent_epoch_ < previous_epoch);
+}
+
+// The ticker learns the count in each scan, long before a deferred record exceeds the old limits.
+void Membership::update_timing() {
+  if (timing_.parameters.node_count == layout_.get_node_count()) return;
+  timing_ = get_timing();
+  history_.set_limits(timing_.max_heartbeat_age, timing_.min_stall);
+  lease_history_.set_limits(timing_.max_lease_age, get_min_lease_stall(timing_));
+}
+
+void Membership::record_old_section(TimePoint now) {
+  const SectionTable::OpenSection section = sections_.find_oldest_section();
+  if (section.epoch >= boost_history_.get_deadline_epoch()) return;
+  const bool is_known = old_section_ && old_section_->section.epoch == section.epoch;
+  old_section_ = {section, is_known ? old_section_->start_time : now - timing_.boost_age, now};
+}
+
+std::string Membership::describe_old_section() const {
+  if (!is_detached_ || !old_section_) return {};
+  const std::source_location& site = old_section_->section.call_site;
+  const std::string_view path = site.file_name();
+  return concatenate(
+      "its oldest read section, from ", path.substr(path.rfind('/') + 1), ":", site.line(),
+      ", was open for at least ",
+      (old_section_->observation_time - old_section_->start_time) / std::chrono::milliseconds(1),
+      " ms");
 }
 
 Membership::Observation Membership::observe_pool() {
@@ -252,6 +283,9 @@ const char* Membership::find_detachment_reason(const Observation& observation,
 Duration Membership::report_detachment(const char* reason) {
   port_.detach();
   sections_.boost_sections_before(Epoch{0});
+  if (old_section_ &&
+      renewal_time_ - old_section_->observation_time > layout_.parameters.lease_duration)
+    old_section_.reset();
   is_detached_ = true;
   is_ticker_.store(false);
   callbacks_.on_detached(reason);
@@ -297,6 +331,7 @@ void Membership::renew_lease(Epoch epoch, TimePoint now) {
   lease_history_.record(epoch, runtime_.get_time());
   boost_history_.record(epoch, now);
   has_old_section_.store(quiescent_epoch_ < boost_history_.get_deadline_epoch());
+  if (has_old_section_.load()) record_old_section(now);
   sections_.boost_sections_before(boost_history_.get_deadline_epoch());
 }
 

@@ -79,14 +79,19 @@ class Membership {
   // Returns an epoch that no node had exceeded before the call, or all-ones if the port is
   // detached.
   [[nodiscard]] Epoch load_epoch();
-  [[nodiscard]] const LeaseTiming& get_timing() const { return timing_; }
+  [[nodiscard]] LeaseTiming get_timing() const {
+    return compute_lease_timing(layout_, port_.has_network_latency());
+  }
   // Whether `lock_extension` has passed since the end of `epoch`. A node that has just joined can
   // only count epochs. The agent iterations that start them are at least `tick_interval` apart.
   [[nodiscard]] bool has_lock_extension_ended(Epoch epoch) const {
-    const std::uint64_t tick_count = timing_.lock_extension / layout_.parameters.tick_interval;
+    const std::uint64_t tick_count = get_timing().lock_extension / layout_.parameters.tick_interval;
     return epoch < extension_deadline_epoch_.load() ||
            count_lag(epoch, sections_.get_node_epoch()) > tick_count + 2;
   }
+  // Describes the latest read section that was open for `boost_age`, or returns an empty string
+  // unless this incarnation has found itself detached within a lease of that.
+  [[nodiscard]] std::string describe_old_section() const;
   // Logs and counts a damaged control word, and records it for `check`.
   void report_damage(ControlWord word, PoolOffset offset);
 
@@ -99,6 +104,13 @@ class Membership {
     std::uint64_t backup_scan_count = 0;
   };
 
+  // The oldest section, at the latest time when that was older than `boost_age`.
+  struct OldSection {
+    SectionTable::OpenSection section;
+    TimePoint start_time;
+    TimePoint observation_time;
+  };
+
   [[nodiscard]] std::array<WordOperation, 3> make_lease_stores() const;
   // Detaches the port and returns nullopt unless the epoch is valid and at least `seen_epoch`,
   // which this node adopted before `loaded` was read.
@@ -106,6 +118,9 @@ class Membership {
       Epoch seen_epoch, std::optional<ReplicaValues> loaded = {});
   [[nodiscard]] Epoch load_first_epoch();
   Duration run_agent();
+  // Adopts the timing of a rack whose node count has grown.
+  void update_timing();
+  void record_old_section(TimePoint now);
   [[nodiscard]] Observation observe_pool();
   // Returns null if this incarnation may continue.
   [[nodiscard]] const char* find_detachment_reason(const Observation& observation,
@@ -125,7 +140,8 @@ class Membership {
   Runtime& runtime_;
   Callbacks callbacks_;
   PoolOffset record_offset_;
-  const LeaseTiming timing_;
+  // Agent thread only.
+  LeaseTiming timing_;
   const ReplicatedCounter epoch_counter_;
   const ReplicatedCounter safe_epoch_counter_;
   SectionTable sections_;
@@ -151,7 +167,9 @@ class Membership {
   // In [0, 1). It spreads the nodes' takeovers.
   double takeover_jitter_;
   Duration iteration_duration_{};
-  bool is_detached_ = false;
+  // Any thread may read these, once `is_detached_` is set.
+  std::atomic<bool> is_detached_{false};
+  std::optional<OldSection> old_section_;
 
   // Written by the agent, taken by the fencer.
   Mutex expired_mutex_;

@@ -22,25 +22,26 @@ void SectionTable::release_slot(Slot& slot) {
   free_slots_.push_back(&slot);
 }
 
-Epoch SectionTable::find_oldest_section() const {
-  Epoch minimum = kIdle;
+SectionTable::OpenSection SectionTable::find_oldest_section() const {
+  OpenSection oldest;
   for (const Slot* slot = last_slot_.load(); slot != nullptr; slot = slot->previous) {
     RACKPOOL_SCHEDULE_POINT(section_scan);
-    minimum = std::min(minimum, slot->epoch.load());
+    if (const Epoch epoch = slot->epoch.load(); epoch < oldest.epoch)
+      oldest = {epoch, slot->call_site.load(std::memory_order_relaxed)};
   }
-  return minimum;
+  return oldest;
 }
 
 Epoch SectionTable::advance(Epoch epoch) {
   if (RACKPOOL_MUTANT(scan_slots_before_epoch_store)) {
-    quiescent_epoch_ = std::max(quiescent_epoch_, std::min(epoch, find_oldest_section()));
+    quiescent_epoch_ = std::max(quiescent_epoch_, std::min(epoch, find_oldest_section().epoch));
     RACKPOOL_SCHEDULE_POINT(node_epoch_store);
     node_epoch_.store(epoch);
     return quiescent_epoch_;
   }
   // Orders the new node epoch before the scan; pairs with the store in `enter`.
   node_epoch_.store(epoch);
-  const Epoch minimum = std::min(epoch, find_oldest_section());
+  const Epoch minimum = std::min(epoch, find_oldest_section().epoch);
   // A thread that paused before its announcement stores an old epoch, but its section has the
   // reloaded one. The quiescent epoch therefore never needs to fall.
   quiescent_epoch_ = std::max(quiescent_epoch_, minimum);

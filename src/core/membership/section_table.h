@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <deque>
+#include <source_location>
 #include <utility>
 #include <vector>
 
@@ -25,6 +26,7 @@ class SectionTable {
     // Written by the slot's thread, read by the agent.
     std::atomic<Epoch> epoch{kIdle};
     std::atomic<pid_t> thread_id{0};
+    std::atomic<std::source_location> call_site;
     // Set by the agent, cleared by whichever of the two ends the boost.
     std::atomic<bool> is_boosted{false};
     // The scheduling policy that the end of the boost restores. Stored before `is_boosted` is set.
@@ -34,6 +36,12 @@ class SectionTable {
     Epoch boosted_epoch{};
     // The slot that was created before this one. Immutable once the slot is published.
     Slot* previous = nullptr;
+  };
+
+  struct OpenSection {
+    Epoch epoch = kIdle;
+    // For display only, since it may be that of the slot's next section.
+    std::source_location call_site;
   };
 
   SectionTable(Epoch epoch, Port& port)
@@ -78,11 +86,10 @@ class SectionTable {
 
   // Thread-safe.
   [[nodiscard]] Epoch get_node_epoch() const { return node_epoch_.load(std::memory_order_relaxed); }
+  // Thread-safe. Its epoch is the lowest of all slots, or kIdle.
+  [[nodiscard]] OpenSection find_oldest_section() const;
 
  private:
-  // Returns the lowest epoch of all slots, or kIdle.
-  [[nodiscard]] Epoch find_oldest_section() const;
-
   // Written by the agent, read by every section.
   alignas(kLineBytes) std::atomic<Epoch> node_epoch_;
   Port& port_;
@@ -104,7 +111,8 @@ class SectionStack {
   SectionStack(const SectionStack&) = delete;
   ~SectionStack() { table_.release_slot(slot_); }
 
-  void enter() {
+  void enter(std::source_location call_site = std::source_location::current()) {
+    if (!is_open()) slot_.call_site.store(call_site, std::memory_order_relaxed);
     if (RACKPOOL_MUTANT(reenter_nested_section) && is_open()) open_section();
     // The admission can throw, and a depth without a published epoch would protect no later read.
     if (!is_open()) open_section();
@@ -177,7 +185,11 @@ class SectionStack {
 
 class SectionGuard {
  public:
-  explicit SectionGuard(SectionStack& stack) : stack_(stack) { stack_.enter(); }
+  explicit SectionGuard(SectionStack& stack,
+                        std::source_location call_site = std::source_location::current())
+      : stack_(stack) {
+    stack_.enter(call_site);
+  }
   SectionGuard(const SectionGuard&) = delete;
   ~SectionGuard() { stack_.leave(); }
 

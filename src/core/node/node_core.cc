@@ -261,7 +261,9 @@ Duration NodeCore::run_supervisor() {
       member.swap(member_);
     }
     settings_.counters->fence_count.fetch_add(1, std::memory_order_relaxed);
-    member->report_event(NodeEvent::Kind::fenced, predecessor_, reason);
+    const std::string section = member->membership.describe_old_section();
+    member->report_event(NodeEvent::Kind::fenced, predecessor_,
+                         section.empty() ? reason : concatenate(reason, "; ", section));
     member->stop();
     // The agent may have reported the same detachment meanwhile.
     detachment_reason_.store(nullptr);

@@ -41,7 +41,7 @@ void RecoveryJob::roll_back_incarnations() {
   RACKPOOL_EVENT(rollback_started, segments.size());
   const SectionStack::PacedCall call(sections_, Duration::zero());
   {
-    std::optional<SectionGuard> section(std::in_place, sections_);
+    std::optional<SectionGuard> section(std::in_place, sections_, std::source_location::current());
     if (RACKPOOL_MUTANT(recover_marker_outside_section)) section.reset();
     TransactionTable(port_, layout_).recover_transactions();
   }

@@ -13,9 +13,10 @@ namespace {
 // journal/decisions/scheduling-policies.md.
 Duration compute_max_idle_timeout(const Port& port, const Layout& layout) {
   const PoolParameters& parameters = layout.parameters;
+  const std::uint64_t node_count = layout.get_node_count();
   const std::uint64_t quota_segment_count =
       layout.get_segment_count() * parameters.tenant_quota_percent / 100;
-  if (!is_large_rack(parameters) || parameters.node_count > quota_segment_count * 2 / 3)
+  if (!is_large_rack(node_count) || node_count > quota_segment_count * 2 / 3)
     return Duration::zero();
   return port.has_network_latency() ? 3 * parameters.lease_duration : parameters.renew_deadline;
 }
@@ -33,7 +34,6 @@ SealingJob::SealingJob(Port& port, const Layout& layout, Runtime& runtime,
       accounts_(accounts),
       page_usage_(page_usage),
       counters_(counters),
-      max_idle_timeout_(compute_max_idle_timeout(port, layout)),
       worker_(runtime) {}
 
 void SealingJob::start(DueSegmentHandler on_segments_due) {
@@ -47,14 +47,15 @@ void SealingJob::request_sealing() {
 }
 
 void SealingJob::handle_pressure() {
-  if (max_idle_timeout_ != Duration::zero()) worker_.wake();
+  if (compute_max_idle_timeout(port_, layout_) != Duration::zero()) worker_.wake();
 }
 
 Duration SealingJob::get_idle_timeout() const {
   const std::uint64_t tick_count =
       layout_.parameters.lease_duration / layout_.parameters.tick_interval;
-  return signals_.was_raised_within(Signal::pressure, tick_count) ? Duration::zero()
-                                                                  : max_idle_timeout_;
+  return signals_.was_raised_within(Signal::pressure, tick_count)
+             ? Duration::zero()
+             : compute_max_idle_timeout(port_, layout_);
 }
 
 void SealingJob::seal_heap(bool closes_all) {

@@ -40,7 +40,6 @@ class SealingJob {
   TenantAccounts& accounts_;
   PageUsage& page_usage_;
   SharedCounters& counters_;
-  const Duration max_idle_timeout_;
   DueSegmentHandler on_segments_due_;
   std::atomic<bool> is_requested_{false};
   std::optional<TimePoint> next_time_;

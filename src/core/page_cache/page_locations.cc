@@ -147,7 +147,8 @@ Status locate_pages(Session& session, std::span<const Key> keys,
   std::vector<Slot> slots(keys.size());
   SegmentGenerations generations(member, keys.size());
 
-  std::optional<SectionGuard> section(std::in_place, state.get_sections());
+  std::optional<SectionGuard> section(std::in_place, state.get_sections(),
+                                      std::source_location::current());
   member.port.load_word_lines(lines, words);
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const std::size_t slot_count = level_count * kPairSlotCount;
@@ -200,7 +201,8 @@ Status read_located_pages(Session& session, std::span<LocatedRead> reads) {
   const std::span loads = generations.plan_loads();
 
   const LoadMonitor::Transfer transfer(member.load_monitor);
-  std::optional<SectionGuard> section(std::in_place, state.get_sections());
+  std::optional<SectionGuard> section(std::in_place, state.get_sections(),
+                                      std::source_location::current());
   if (RACKPOOL_MUTANT(read_location_outside_section)) section.reset();
   member.port.load_ranges_and_words(line_reads, loads);
   section.reset();

@@ -319,7 +319,7 @@ bool SegmentCleaner::link_copies(std::span<const LinkedObject> objects, SegmentI
 // object too.
 bool SegmentCleaner::change_slots(std::uint64_t checksum) {
   while (!changes_.empty()) {
-    std::optional<SectionGuard> section(std::in_place, sections_);
+    std::optional<SectionGuard> section(std::in_place, sections_, std::source_location::current());
     if (RACKPOOL_MUTANT(clean_outside_section)) section.reset();
     if (!check_claim() || sum_checksums(changes_) != checksum) return false;
     if (RACKPOOL_MUTANT(clean_replaced_object)) {
