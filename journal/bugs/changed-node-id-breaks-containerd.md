@@ -1,6 +1,6 @@
-# After the pool starts empty, one new host stops the pods of all other hosts
+# After the pool starts empty, one new host stopped the pods of all other hosts
 
-**Found by** the model-run test of the clients and connectors. **The fix is open** (I21).
+**Found by** the model-run test of the clients and connectors.
 
 **Promises.** A rack directory keeps its node id however long the host is down, a `mount` path survives a power loss, and containers keep running through
 `helm upgrade`. The chart always uses automatic ids.
@@ -18,7 +18,13 @@ exist"), and the chart's own pod could not repair the node.
 **Cause.** Claims exist only in the pool, and `claim_node_id` gives a displaced host the lowest free id. The socket, snapshots, records and mounts are under
 `nodes/ID`, and `containerd-config` writes that path for containerd and the kubelet. The change of id after `leave --release` takes the same path.
 
-**Fix idea, not tried.** Keep a host's state in a directory that does not depend on an automatic id. At the least, report unhealthy while another id's directory
-has snapshots, and let the installer roll back if the id changes.
+**Fix.** The node without `node.id` keeps the directory of its first id. The link `nodes/rackpool.automatic` records its current id and that directory, and `RackLayout::get_node`
+swaps the two numbers, so every other id still has a directory of its own. `up`, an explicit `node.id` with the directory's number, and a `down` that keeps nothing end the swap.
 
-**Test:** `test_host_keeps_its_socket_after_a_new_host_joins_an_empty_pool`, an expected failure.
+**The ids can still change.** An empty pool has no record of hosts that are down, and a new host must be able to start without them. A running node whose id was taken stays
+degraded until it is restarted, which now keeps its containers.
+
+**Cost.** After such a change, `nodes/N` is not the directory of node N; `status` shows the paths. Each lookup of a node's directory reads the link. A host whose node of an earlier
+release has already been refused has no record of its directory, and gets a new one.
+
+**Test:** `test_host_keeps_its_socket_after_a_new_host_joins_an_empty_pool`.

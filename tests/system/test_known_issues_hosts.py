@@ -8,26 +8,8 @@ from outage_faults import enter_network_namespace
 from rack_application import Application
 from rack_driver import BUILD_DIRECTORY, needs_root, wait_until
 from test_native_failover import DEPARTURES, HAS_LEFT_BIT, read_word
-from test_node_ids import start_node, start_pool_process  # noqa: F401
 
 LIBRARY = BUILD_DIRECTORY / "lib/librackpool.so"
-
-
-@mark_known_issue("Only the pool records which host has claimed an automatic id.")
-def test_host_keeps_its_socket_after_a_new_host_joins_an_empty_pool(create_rack, pool, tmp_path):
-    def get_socket():
-        return host.get_node_status(start_node(host, pool))["snapshotter_socket"]
-
-    host = create_rack()
-    # containerd's configuration names this path, and its snapshots are in that directory.
-    configured_socket = get_socket()
-    host.run_command("down", "--keep-pool")
-    pool.run_command("down")
-    pool.run_command("pool", "--detach", listen=pool.address, nodes=3, pool_size="64MiB",
-                     credentials=tmp_path / "credentials")
-    start_node(create_rack(), pool)
-    socket = get_socket()
-    expect_promise(socket == configured_socket, f"{configured_socket} has moved to {socket}")
 
 
 @needs_root

@@ -93,3 +93,40 @@ def test_first_start_waits_for_the_pool_and_a_restart_does_not(create_rack, pool
     assert (get_node_id(first), get_node_id(second)) == (0, 1)
     process.terminate()
     process.communicate()
+
+
+def replace_pool(pool, tmp_path):
+    pool.run_command("down", reap_timeout=0)
+    pool.run_command("pool", "--detach", listen=pool.address, nodes=3, pool_size="64MiB",
+                     credentials=tmp_path / "credentials")
+
+
+@pytest.mark.parametrize("has_directory_link", [True, False], ids=["current", "upgraded"])
+def test_host_keeps_its_socket_after_a_new_host_joins_an_empty_pool(create_rack, pool, tmp_path,
+                                                                    has_directory_link):
+    def start_host(**options):
+        node_id = start_node(host, pool, **options)
+        return node_id, host.get_node_status(node_id)["snapshotter_socket"]
+
+    host = create_rack()
+    # containerd's configuration names this path, and its snapshots are in that directory.
+    _, socket = start_host()
+    configuration = host.run_command("containerd-config").stdout
+    host.run_command("down", "--keep-pool", reap_timeout=0)
+    if not has_directory_link:
+        (host.directory / "nodes/rackpool.automatic").unlink()
+    replace_pool(pool, tmp_path)
+    new_host = create_rack()
+    assert start_node(new_host, pool) == 0
+    assert start_host() == (1, socket)
+    assert host.run_command("containerd-config").stdout == configuration
+    host.run_command("fault", "restart")
+    host.put_value("key", b"value")
+    host.run_command("leave", "--release")
+    assert start_node(create_rack(), pool) == 1
+    assert start_host() == (2, socket)
+    host.run_command("leave")
+    new_host.run_command("leave")
+    assert start_host(node=0) == (0, socket)
+    host.run_command("down", reap_timeout=0)
+    host.assert_removed()

@@ -8,7 +8,8 @@ find_path(TOMLPLUSPLUS_INCLUDE_DIRECTORY toml++/toml.h REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 
 # fmt and toml++ are compiled in, because their shared libraries would load libstdc++.so.
-add_library(rackpool_control STATIC channel.cc client.cc host_record.cc settings.cc settings_file.cc)
+add_library(rackpool_control STATIC channel.cc client.cc host_record.cc layout.cc settings.cc
+                                    settings_file.cc)
 target_link_libraries(
   rackpool_control
   PUBLIC rackpool_device_status rackpool_hosts rackpool_registry_names fmt::fmt-header-only nlohmann_json::nlohmann_json)

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -86,6 +87,20 @@ struct ProcessLayout {
   }
 };
 
+// The node without `node.id` keeps the directory of its first id, because containerd's settings,
+// the snapshots and the mounts have that path. Every other node's directory is named by its id.
+struct AutomaticDirectory {
+  NodeId node_id{};
+  std::uint32_t directory_number = 0;
+
+  // Converts a node id to the number of its directory, or the reverse.
+  [[nodiscard]] std::uint32_t swap_number(std::uint32_t number) const {
+    const auto id = static_cast<std::uint32_t>(node_id);
+    if (number == id) return directory_number;
+    return number == directory_number ? id : number;
+  }
+};
+
 struct RackLayout {
   std::filesystem::path directory;
 
@@ -106,9 +121,13 @@ struct RackLayout {
   [[nodiscard]] std::filesystem::path get_reserve_file() const {
     return get_nodes_directory() / "rackpool.reserve";
   }
-  [[nodiscard]] ProcessLayout get_node(NodeId node_id) const {
-    return {get_nodes_directory() / std::to_string(static_cast<std::uint32_t>(node_id))};
+  // A symbolic link whose target is the two fields of an AutomaticDirectory.
+  [[nodiscard]] std::filesystem::path get_automatic_directory_link() const {
+    return get_nodes_directory() / "rackpool.automatic";
   }
+  // Both read that link.
+  [[nodiscard]] std::optional<AutomaticDirectory> load_automatic_directory() const;
+  [[nodiscard]] ProcessLayout get_node(NodeId node_id) const;
   // It has only a lock file and a log file.
   [[nodiscard]] ProcessLayout get_supervisor() const { return {get_nodes_directory()}; }
   [[nodiscard]] ProcessLayout get_pool_process() const {

@@ -203,6 +203,7 @@ Status start_all_processes(RackChange& change, Settings settings) {
   settings.pool_address.clear();
   // These nodes claim no ids, so that a pool outlives their rack without any.
   ::unlink(rack.get_host_file().c_str());
+  ::unlink(rack.get_automatic_directory_link().c_str());
   std::vector<NodeId> node_ids;
   for (std::uint32_t id = 0; id < options.node_count; ++id)
     RACKPOOL_TRY(create_node_files(change, settings, node_ids.emplace_back(NodeId{id})));
@@ -266,16 +267,23 @@ Status start_node_with_id(const RackLayout& rack, Settings settings, StartMode m
   return change_rack(rack, [&](RackChange& change) -> Status {
     if (has_id) {
       const bool is_automatic = !settings.explicit_keys.contains("node.id");
-      if (is_automatic) record_automatic_id(rack, NodeId{settings.node_id});
+      if (const NodeId node_id{settings.node_id}; is_automatic) {
+        RACKPOOL_TRY(assign_automatic_directory(rack, node_id, node_id));
+        record_automatic_id(rack, node_id);
+      } else {
+        release_automatic_directory(rack, node_id);
+      }
       Status status = launch_node(change, settings, mode, *remote_status, id_file);
       has_id = !is_automatic || find_automatic_id(rack);
       return status;
     }
     if (settings.pool_address.empty()) RACKPOOL_TRY(select_local_pool(rack, settings));
     const bool had_token = daemon::load_host_record(rack).token != 0;
+    const std::optional<NodeId> previous_id = find_automatic_id(rack);
     RACKPOOL_ASSIGN(node_id, claim_automatic_id(rack, location, mode == StartMode::detached));
     settings.node_id = static_cast<std::uint32_t>(node_id);
-    Status status = launch_node(change, settings, mode, *remote_status, id_file);
+    Status status = assign_automatic_directory(rack, node_id, previous_id.value_or(node_id));
+    if (status) status = launch_node(change, settings, mode, *remote_status, id_file);
     // The rollback deletes a new token. An earlier one finds the id again.
     if (!status && !had_token) release_own_id(location, node_id);
     return status;

@@ -2,7 +2,11 @@
 
 #include "core/base/errors.h"
 #include "core/node/node_ids.h"
+#include "services/daemon/client.h"
 #include "services/daemon/host_record.h"
+#include "services/support/file_replacement.h"
+#include "tools/rack/process.h"
+#include "tools/rack/rack_files.h"
 #include "tools/rack/systemd_unit.h"
 
 namespace rackpool::rack {
@@ -46,6 +50,33 @@ Result<NodeId> claim_automatic_id(const daemon::RackLayout& rack, const PoolLoca
   // The next start can also find the id in the pool.
   std::ignore = daemon::save_host_record(rack, {record.token, node_id}, /*is_durable=*/true);
   return node_id;
+}
+
+Status assign_automatic_directory(const daemon::RackLayout& rack, NodeId node_id,
+                                  NodeId previous_id) {
+  const std::optional<daemon::AutomaticDirectory> stored = rack.load_automatic_directory();
+  if (stored && stored->node_id == node_id) return {};
+  const auto [current_id, directory_number] = stored.value_or(
+      daemon::AutomaticDirectory{previous_id, static_cast<std::uint32_t>(previous_id)});
+  const bool is_changed = current_id != node_id;
+  for (const NodeId id : {current_id, node_id, NodeId{directory_number}}) {
+    if (is_changed) RACKPOOL_TRY(check_not_running(rack.get_node(id), daemon::describe_node(id)));
+  }
+  const Status status =
+      update_link(rack, rack.get_automatic_directory_link(),
+                  concatenate(static_cast<std::uint32_t>(node_id), " ", directory_number))
+          .and_then([&] { return is_changed ? sync_file(rack.get_nodes_directory()) : Status{}; });
+  // A full disk must not prevent a restart.
+  return is_changed ? status : Status{};
+}
+
+void release_automatic_directory(const daemon::RackLayout& rack, NodeId node_id) {
+  const std::optional<daemon::AutomaticDirectory> stored = rack.load_automatic_directory();
+  if (stored && NodeId{stored->directory_number} == node_id &&
+      !find_process_id(rack.get_node(stored->node_id)) &&
+      !find_process_id(rack.get_node(node_id))) {
+    ::unlink(rack.get_automatic_directory_link().c_str());
+  }
 }
 
 void release_own_id(const PoolLocation& location, NodeId node_id) {

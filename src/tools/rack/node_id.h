@@ -20,6 +20,14 @@ void record_explicit_id(const daemon::RackLayout& rack, NodeId node_id);
 [[nodiscard]] Result<NodeId> claim_automatic_id(const daemon::RackLayout& rack,
                                                 const PoolLocation& location, bool may_guess);
 
+// Gives the node without `node.id` its earlier directory under `node_id`, or else that of
+// `previous_id`. The caller holds the rack's lock. Fails with `conflict` if the directory of a
+// running node would change.
+[[nodiscard]] Status assign_automatic_directory(const daemon::RackLayout& rack, NodeId node_id,
+                                                NodeId previous_id);
+// Lets a node with the explicit `node_id` have the directory of that name, unless that is in use.
+void release_automatic_directory(const daemon::RackLayout& rack, NodeId node_id);
+
 // Undoes `claim_automatic_id` for a node that has failed to start, if the pool can be reached.
 void release_own_id(const PoolLocation& location, NodeId node_id);
 

@@ -151,6 +151,7 @@ bool has_snapshots(const daemon::ProcessLayout& process) {
 }
 
 std::vector<NodeId> list_node_directories(const RackLayout& rack) {
+  const auto automatic = rack.load_automatic_directory().value_or(daemon::AutomaticDirectory{});
   std::vector<NodeId> node_ids;
   std::error_code error;
   for (const fs::directory_entry& entry :
@@ -158,7 +159,7 @@ std::vector<NodeId> list_node_directories(const RackLayout& rack) {
     const std::string name = entry.path().filename();
     std::uint32_t id = 0;
     std::from_chars(name.data(), name.data() + name.size(), id);
-    if (name == std::to_string(id)) node_ids.push_back(NodeId{id});
+    if (name == std::to_string(id)) node_ids.push_back(NodeId{automatic.swap_number(id)});
   }
   std::ranges::sort(node_ids);
   return node_ids;
@@ -243,7 +244,8 @@ Status create_process_files(const daemon::ProcessLayout& process,
 std::vector<fs::path> list_location_entries(const RackLayout& rack) {
   std::vector<fs::path> paths{rack.get_nodes_directory() / kDurabilityName,
                               rack.get_nodes_directory() / kBootName,
-                              rack.get_nodes_directory() / kIdentityName, rack.get_host_file()};
+                              rack.get_nodes_directory() / kIdentityName, rack.get_host_file(),
+                              rack.get_automatic_directory_link()};
   for (const char* name : {kPoolName, kCredentialsName, kAddressName})
     paths.insert(paths.end(), {rack.get_nodes_directory() / name, rack.directory / name});
   return paths;
@@ -437,6 +439,8 @@ Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool kee
   ::unlink(rack.get_supervisor().get_log_file().c_str());
   ::unlink(rack.get_reserve_file().c_str());
   if (!keeps_pool) ::unlink(rack.get_host_file().c_str());
+  if (!keeps_pool && !has_kept_snapshots(rack))
+    ::unlink(rack.get_automatic_directory_link().c_str());
   remove_temporary_files(rack.get_nodes_directory());
   ::rename(rack.get_marker_file().c_str(), rack.get_stopped_marker_file().c_str());
   if (!keeps_pool && !has_kept_snapshots(rack) && load_saved_device_maps(rack).empty())
