@@ -65,6 +65,7 @@ def test_only_the_core_can_reach_pool_memory():
     # a socket's buffer.
     permitted = {"core/page_cache/pool_properties.h", "core/page_cache/single_flight.h",
                  "core/page_cache/link_watchdog.h", "core/page_cache/page_batch.h",
+                 "core/page_cache/page_locations.h",
                  "core/node/access.h", "core/fabric/transport/tcp/endpoint.h",
                  "core/fabric/transport/tcp/credentials.h",
                  "core/fabric/transport/native/device_alias.h",

@@ -6,6 +6,7 @@
 
 #include "core/base/errors.h"
 #include "core/node/access.h"
+#include "core/node/bulk_call.h"
 #include "core/node/session_state.h"
 
 namespace rackpool::page_cache {
@@ -173,6 +174,8 @@ Status locate_pages(Session& session, std::span<const Key> keys,
   }
   return {};
 }
+
+std::size_t get_max_read_bytes(Session& session) { return get_section_byte_budget(session); }
 
 Status read_located_pages(Session& session, std::span<LocatedRead> reads) {
   for (LocatedRead& read : reads) read.is_hit = false;

@@ -54,6 +54,9 @@ struct LocatedRead {
   bool is_hit = false;
 };
 
+// Returns how many bytes one read section may now transfer. It makes no round trip.
+[[nodiscard]] std::size_t get_max_read_bytes(Session& session);
+
 // Performs `reads` in one read section, so the caller bounds the bytes of their outputs. Fails with
 // `fenced`, and then has no hit.
 [[nodiscard]] Status read_located_pages(Session& session, std::span<LocatedRead> reads);

@@ -102,6 +102,16 @@ void write_store_counters(const image::StoreCounters& counters, MetricWriter& wr
                      counters.layer_load_count);
   writer.add_counter("image_refetches_total", "Fetches of evicted or damaged pages.",
                      counters.refetch_count);
+  writer.add_counter("image_buffered_misses_total",
+                     "Reads over a network that an earlier one had loaded ahead.",
+                     counters.misses.buffered_count);
+  writer.add_counter("image_located_misses_total", "Reads over a network that took one round trip.",
+                     counters.misses.located_count);
+  writer.add_counter("image_looked_up_misses_total",
+                     "Reads over a network whose pages had no valid location.",
+                     counters.misses.unanswered_count);
+  writer.add_counter("image_predicted_bytes_total", "Bytes that reads over a network loaded ahead.",
+                     counters.misses.predicted_bytes);
   writer.add_counter("image_uncached_pages_total", "Loaded pages that the pool did not store.",
                      counters.uncached_page_count);
   writer.add_counter("image_damaged_tables_total", "Image tables that failed their checksum.",

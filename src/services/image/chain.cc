@@ -65,6 +65,23 @@ Status read_unverified_pages(const detail::ChainState& chain, ReadPlan& plan,
   return {};
 }
 
+// Appends the slices of `range`. Returns false, without any, unless the chain's tenant may read
+// them all from the pool.
+bool plan_cached_read(const detail::ChainState& chain, const ImageRange& range,
+                      std::vector<PageSlice>& slices) {
+  const auto is_withheld = [&](const PageSlice& slice) {
+    return chain.get_fill() != nullptr && is_page_unverified(chain, slice) &&
+           !chain.get_fill()->may_read_page(slice);
+  };
+  const std::size_t first_index = slices.size();
+  if (chain.get_tree().plan_read(range, slices) &&
+      std::ranges::none_of(std::span(slices).subspan(first_index), is_withheld)) {
+    return true;
+  }
+  slices.resize(first_index);
+  return false;
+}
+
 Status look_up_batches(Session& session, std::span<Lookup> lookups) {
   while (!lookups.empty()) {
     const auto batch = lookups.first(std::min(lookups.size(), page_cache::kMaxLargeBatchSize));
@@ -153,6 +170,29 @@ void Chain::read_cached_batch(std::span<CachedRead> reads) {
   read_cached_pages(reads, look_up_batches);
 }
 
+void Chain::read_cached_misses(std::span<CachedRead> reads) {
+  std::vector<Miss> misses;
+  // For each of `misses`.
+  std::vector<CachedRead*> miss_reads;
+  for (CachedRead& read : reads) {
+    detail::ChainState& chain = *read.chain->state_;
+    Miss miss{&chain.get_tree(), &chain.get_read_ahead_policy(), read.range};
+    read.is_complete = plan_cached_read(chain, read.range, miss.slices);
+    if (miss.slices.empty()) continue;
+    misses.push_back(std::move(miss));
+    miss_reads.push_back(&read);
+  }
+  reads.front().chain->state_->get_context().miss_reader.answer_misses(misses);
+  std::vector<CachedRead> remaining_reads;
+  for (std::size_t index = 0; index < misses.size(); ++index) {
+    if (!misses[index].is_answered) remaining_reads.push_back(*miss_reads[index]);
+  }
+  read_cached_batch(remaining_reads);
+  for (std::size_t index = 0, next_index = 0; index < misses.size(); ++index) {
+    if (!misses[index].is_answered) *miss_reads[index] = remaining_reads[next_index++];
+  }
+}
+
 std::optional<std::size_t> Chain::read_cached_bulk(std::span<CachedRead> reads) {
   std::optional<std::size_t> byte_budget;
   read_cached_pages(reads, [&](Session& session, std::span<Lookup> lookups) {
@@ -168,15 +208,7 @@ void Chain::read_cached_pages(std::span<CachedRead> reads, const PageLookupFunct
   // For each slice.
   std::vector<CachedRead*> slice_reads;
   for (CachedRead& read : reads) {
-    const detail::ChainState& chain = *read.chain->state_;
-    const auto is_withheld = [&](const PageSlice& slice) {
-      return chain.get_fill() != nullptr && is_page_unverified(chain, slice) &&
-             !chain.get_fill()->may_read_page(slice);
-    };
-    read.is_complete =
-        chain.get_tree().plan_read(read.range, plan.slices) &&
-        std::ranges::none_of(std::span(plan.slices).subspan(slice_reads.size()), is_withheld);
-    if (!read.is_complete) plan.slices.resize(slice_reads.size());
+    read.is_complete = plan_cached_read(*read.chain->state_, read.range, plan.slices);
     slice_reads.resize(plan.slices.size(), &read);
   }
   // Metadata is served while the node is fenced too.
@@ -184,8 +216,10 @@ void Chain::read_cached_pages(std::span<CachedRead> reads, const PageLookupFunct
   plan.add_lookups();
   const Status status = reads.front().chain->state_->get_context().pool.run_once(
       [&](Session& session) { return look_up(session, plan.lookups); });
-  for (std::size_t index = 0; index < slice_reads.size(); ++index)
+  for (std::size_t index = 0; index < slice_reads.size(); ++index) {
     slice_reads[index]->is_complete &= status && is_page_hit(plan.lookups[index]);
+    slice_reads[index]->is_pool_unreachable = !status;
+  }
 }
 
 StoredTrace Chain::load_trace() const {

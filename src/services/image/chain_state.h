@@ -33,6 +33,7 @@ class ChainState {
   [[nodiscard]] Status repair_tables(TimePoint arrival_time);
   [[nodiscard]] Context& get_context() const { return context_; }
   [[nodiscard]] Refetcher& get_refetcher() const { return refetcher_; }
+  [[nodiscard]] ReadAheadPolicy& get_read_ahead_policy() { return read_ahead_policy_; }
 
   [[nodiscard]] bool is_idle() const { return is_idle_; }
   void set_idle(bool is_idle) { is_idle_ = is_idle; }
@@ -60,6 +61,7 @@ class ChainState {
   std::mutex repair_mutex_;
   RetryTimeout repair_timeout_{context_.options.retry_timeout};
   std::atomic<bool> is_idle_{true};
+  ReadAheadPolicy read_ahead_policy_;
 };
 
 }  // namespace rackpool::image::detail

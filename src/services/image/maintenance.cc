@@ -56,7 +56,8 @@ void Maintenance::run_disk_step() {
   refetcher_.close_idle_sources();
   // A load leaves freed memory in the arenas of many threads.
   const std::uint64_t count = context_.layer_load_count + context_.catalog.get_change_count();
-  if (std::exchange(trimmed_change_count_, count) != count) ::malloc_trim(0);
+  const bool has_freed_pages = context_.miss_reader.remove_expired_pages();
+  if (std::exchange(trimmed_change_count_, count) != count || has_freed_pages) ::malloc_trim(0);
 }
 
 // An update takes time in proportion to all layers of the node and the rack, so a node with many

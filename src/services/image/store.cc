@@ -299,6 +299,7 @@ StoreCounters Store::get_counters() const {
           .protected_bytes = state_->maintenance.get_protected_bytes(),
           .pinned_image_count = get_leases().list_leases(Owner::pin).size(),
           .refetch_table_bytes = state_->refetcher.get_table_bytes(),
+          .misses = context.miss_reader.get_counters(),
           .fills = {.confirmed_index_count = context.confirmed_index_count,
                     .rejected_index_count = context.rejected_index_count,
                     .ignored_index_count = context.ignored_index_count,

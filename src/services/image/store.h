@@ -61,8 +61,12 @@ class Chain {
     const Chain* chain = nullptr;
     ImageRange range;
     bool is_complete = false;
+    // Whether it is incomplete because the node has lost the pool.
+    bool is_pool_unreachable = false;
   };
   static void read_cached_batch(std::span<CachedRead> reads);
+  // The same for reads that programs wait for over a network; see read_ahead/miss_reader.h.
+  static void read_cached_misses(std::span<CachedRead> reads);
   // The same for read-ahead over a network. It takes one read section for each section budget of
   // bytes, and adapts that budget. Returns the new budget, or nullopt if no lookup has reached the
   // pool.

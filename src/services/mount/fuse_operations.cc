@@ -256,7 +256,10 @@ void answer_reads(std::span<LayerRead> reads) {
     space = space.subspan(read.size);
   }
   if (kMaxReadBytes - space.size() >= kLongReadBytes) file_system.channel->request_worker();
-  image::Chain::read_cached_batch({cached_reads.data(), cached_reads.size()});
+  const auto read_cached = file_system.channel->should_batch_reads()
+                               ? image::Chain::read_cached_misses
+                               : image::Chain::read_cached_batch;
+  read_cached({cached_reads.data(), cached_reads.size()});
   for (std::size_t index = 0; index < reads.size(); ++index) {
     cached_reads[index].is_complete = reads[index].reply_from_pool(cached_reads[index]);
   }

@@ -8,6 +8,7 @@
 #include "services/image/catalog/load_limiter.h"
 #include "services/image/catalog/tenant_activity.h"
 #include "services/image/catalog/types.h"
+#include "services/image/read_ahead/miss_reader.h"
 #include "services/image/storage/pool_access.h"
 #include "services/image/storage/table_store.h"
 
@@ -57,6 +58,7 @@ struct Context {
   registry::Client& client;
   std::stop_source stop_source;
   PoolAccess pool;
+  MissReader miss_reader{pool};
   TableStore tables;
   Catalog catalog;
   TenantActivity activity;

@@ -15,6 +15,7 @@
 #include "rackpool/node.h"
 #include "services/image/format/file_tree.h"
 #include "services/image/format/limits.h"
+#include "services/image/read_ahead/miss_counters.h"
 #include "services/image/start_index/signer_keys.h"
 #include "services/registry/client.h"
 #include "services/support/clock.h"
@@ -257,6 +258,7 @@ struct StoreCounters {
   std::uint64_t pinned_image_count = 0;
   // Of the layer tables that refetches keep in memory.
   std::uint64_t refetch_table_bytes = 0;
+  MissCounters misses;
   FillCounters fills;
 };
 
