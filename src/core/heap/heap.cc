@@ -9,6 +9,8 @@ namespace {
 
 // An idle segment is closed after this many sealings, so that others can fill or clean it.
 constexpr int kMaxIdleCount = 2;
+// Each run of pages would otherwise take a round trip for its window, under the node's mutex.
+constexpr std::uint64_t kRunStepCount = 4;
 
 }  // namespace
 
@@ -47,7 +49,8 @@ PoolRange Heap::reserve_range(Placement placement, std::uint64_t min_bytes, std:
 }
 
 void Heap::extend_window(OpenSegment& segment) {
-  const std::uint64_t step_bytes = CommitWindow::get_step_bytes();
+  const bool has_runs = segment.get_kind() == ObjectKind::page && port_.has_network_latency();
+  const std::uint64_t step_bytes = CommitWindow::get_step_bytes() * (has_runs ? kRunStepCount : 1);
   const bool is_first = std::exchange(segment.window_end, segment.cursor + step_bytes) == 0;
   if (!CommitWindow::is_used(layout_.geometry)) return;
   const CommitWindow window(layout_.geometry, segment);

@@ -24,6 +24,11 @@ constexpr std::size_t kRemoteBatchBytes = 8 << 20;
 constexpr unsigned kRemoteBatchCount = 12;
 constexpr unsigned kMinRemoteBatchCount = 4;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
+// Over a network, the layers that one node loads share its link. So a further loader starts only
+// after about a tenth of the previous load, in which the other nodes of a rollout take other
+// layers.
+constexpr Duration kLoaderDelayPerBlobByte = 1ns;
+constexpr Duration kMaxLoaderDelay = 250ms;
 // How long a load from another repository may make no progress before a waiter uses its own.
 constexpr Duration kSourceStallTimeout = 3s;
 // A load for a start renews its protection at every kRenewalPeriod-th progress report.
@@ -156,7 +161,9 @@ Result<std::vector<LayerProvider::Job*>> LayerProvider::find_missing_layers() {
       missing_jobs.push_back(job);
     }
   }
-  for (const Job* job : missing_jobs) RACKPOOL_TRY(start_access_check(*job->layer));
+  RACKPOOL_TRY(run_in_parallel(
+      missing_jobs.size(), context_.pool.get_properties().has_network_latency ? kMaxWorkerCount : 1,
+      [&](std::size_t index) { return start_access_check(*missing_jobs[index]->layer); }));
   return missing_jobs;
 }
 
@@ -189,6 +196,12 @@ Status LayerProvider::load_layers(std::span<Job*> jobs, const ProgressCallback& 
   WorkerPool loaders(kMaxConcurrentLayerCount);
   std::vector<std::future<Status>> results;
   while (results.size() < std::min<std::size_t>(jobs.size(), kMaxConcurrentLayerCount)) {
+    if (!results.empty() && context_.pool.get_properties().has_network_latency) {
+      const std::uint64_t blob_bytes = jobs[results.size() - 1]->layer->blob.size;
+      results.back().wait_for(
+          kLoaderDelayPerBlobByte *
+          std::min<std::uint64_t>(blob_bytes, kMaxLoaderDelay / kLoaderDelayPerBlobByte));
+    }
     results.push_back(loaders.submit_task(run_until_failure));
   }
   if (is_for_start_ && !jobs.empty()) sample_cached_layers();
@@ -224,6 +237,8 @@ Status LayerProvider::run_jobs(Channel<Job*>& untried_jobs, Channel<Job*>& busy_
     }
   }
   while (const auto job = busy_jobs.try_pop()) {
+    // Otherwise the waiting nodes would take the lock of a finished load one after another.
+    RACKPOOL_TRY(add_layer_to_error(*(*job)->layer, find_proof(**job)));
     RACKPOOL_TRY(run_with_timeout(**job, Duration::max()));
   }
   return {};

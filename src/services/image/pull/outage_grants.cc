@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cstring>
+#include <deque>
 #include <fstream>
 #include <random>
 #include <set>
@@ -113,18 +114,24 @@ class OutageGrants::RepositoryPages {
     std::string documents;
     for (const registry::Document& document : image.documents)
       documents.append(document.text).push_back('\0');
-    if (!documents.empty()) insert_page(make_documents_name(root_digest), to_bytes(documents));
-    bool is_written = true;
+    const std::string documents_name = make_documents_name(root_digest);
+    std::vector<PageWrite> writes;
+    if (!documents.empty())
+      writes.push_back({make_shared_key(documents_name), to_bytes(documents)});
+    std::deque<std::string> grant_names;
+    std::optional<std::size_t> own_index;
     for (const std::string& name :
          std::set{own_name, root_digest, image.manifest_digest.to_string()}) {
       const std::optional<Grant> stored = read_state(name).grant;
       if (is_recent(name, stored)) continue;
-      const std::string grant_name = make_grant_name(name);
+      const std::string& grant_name = grant_names.emplace_back(make_grant_name(name));
       if (stored) std::ignore = erase_page(pool_, grant_name);
-      const bool is_stored = insert_page(grant_name, get_object_bytes(grant));
-      if (name == own_name) is_written = is_stored;
+      if (name == own_name) own_index = writes.size();
+      writes.push_back({make_shared_key(grant_name), get_object_bytes(grant)});
     }
-    return is_written;
+    const Status status =
+        pool_.run_once([&](Session& session) { return page_cache::insert_pages(session, writes); });
+    return !own_index || (status && writes[*own_index].result.value_or(false));
   }
 
   // The registry client verifies them.

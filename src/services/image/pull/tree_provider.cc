@@ -1,6 +1,7 @@
 #include "services/image/pull/tree_provider.h"
 
 #include <malloc.h>
+#include <spdlog/spdlog.h>
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
@@ -13,27 +14,32 @@ namespace {
 
 // A first start waits for the copies of its tables.
 constexpr std::size_t kTableThreadCount = 8;
+// These threads wait for round trips.
+constexpr std::size_t kRemoteTableThreadCount = 24;
 constexpr std::uint64_t kMinTrimmedBytes = 64 << 20;
 constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(50);
 
 struct TreeOpener {
   // Returns whether every table has been found.
   Result<bool> find_tables() {
-    RACKPOOL_TRY(run_for_missing_tables([&](std::size_t index, const std::string& name) {
+    const auto find_table = [&](std::size_t index, const std::string& name) {
       return context.tables.find_table(name).map([&](const TablePointer& table) {
         // Any other table is built again.
         if (table && LayerTree::open(table)) tables[index] = table;
       });
-    }));
+    };
+    RACKPOOL_TRY(run_for_tables(list_missing_indexes(), transfer_thread_count, find_table));
     return list_missing_indexes().empty();
   }
 
   Status build_tables() {
     const std::vector<std::size_t> missing_indexes = list_missing_indexes();
     if (missing_indexes.empty()) return {};
+    const std::span needed_layers = layers.first(missing_indexes.back() + 1);
+    if (context.pool.get_properties().has_network_latency) copy_layer_tables(needed_layers);
     std::vector<OpenLayer> opened_layers;
     std::uint64_t table_bytes = 0;
-    for (const ImageLayer& layer : layers.first(missing_indexes.back() + 1)) {
+    for (const ImageLayer& layer : needed_layers) {
       RACKPOOL_ASSIGN(opened, open_layer(layer));
       // Opening copies a table to the disk, so this cannot wait for the builder's check.
       RACKPOOL_TRY(check_table_bytes(table_bytes += opened.table.get_content_bytes(), limits));
@@ -42,11 +48,26 @@ struct TreeOpener {
       opened_layers.push_back(opened);
     }
     RACKPOOL_TRY(write_tables(opened_layers));
-    for (const std::size_t index : missing_indexes) {
-      RACKPOOL_TRY(
-          context.tables.publish_table(make_tree_table_name(layers[index]), tables[index]));
-    }
-    return {};
+    return run_for_tables(missing_indexes, transfer_thread_count,
+                          [&](std::size_t index, const std::string& name) {
+                            return context.tables.publish_table(name, tables[index]);
+                          });
+  }
+
+  // Copies tables from the pool to the disk in parallel, until they exceed the image's limit.
+  // `open_layer` repeats a copy that has failed, and reports the cause.
+  void copy_layer_tables(std::span<const ImageLayer> needed_layers) {
+    std::atomic<std::uint64_t> total_bytes = 0;
+    const auto copy_table = [&](std::size_t index) -> Status {
+      RACKPOOL_TRY(check_table_bytes(total_bytes, limits));
+      RACKPOOL_ASSIGN(table,
+                      context.tables.find_table(make_layer_table_name(needed_layers[index])));
+      if (table) total_bytes += table->get_size();
+      return {};
+    };
+    if (const Status status = run_in_parallel(needed_layers.size(), kTableThreadCount, copy_table);
+        !status)
+      spdlog::debug("cannot copy a layer table in advance: {}", status.error().describe());
   }
 
   Result<OpenLayer> open_layer(const ImageLayer& layer) {
@@ -102,9 +123,10 @@ struct TreeOpener {
           .create_table(name, std::bind_front(&TreeBuilder::write_table, &builder, index))
           .map([&](const TablePointer& table) { tables[index] = table; });
     };
-    RACKPOOL_TRY(run_for_missing_tables([&](std::size_t index, const std::string& name) {
-      return TreeBuilder::is_merged_layer(index) ? Status{} : write_table(index, name);
-    }));
+    RACKPOOL_TRY(run_for_tables(
+        list_missing_indexes(), kTableThreadCount, [&](std::size_t index, const std::string& name) {
+          return TreeBuilder::is_merged_layer(index) ? Status{} : write_table(index, name);
+        }));
     for (const std::size_t index : list_missing_indexes()) {
       RACKPOOL_TRY(write_table(index, make_tree_table_name(layers[index])));
     }
@@ -119,11 +141,11 @@ struct TreeOpener {
     return indexes;
   }
 
-  // Calls `run_step` in parallel, with the index and the name of each table not found so far.
-  Status run_for_missing_tables(
+  // Calls `run_step` in parallel, with each of `indexes` and the name of its table.
+  Status run_for_tables(
+      std::span<const std::size_t> indexes, std::size_t thread_count,
       const std::function<Status(std::size_t, const std::string&)>& run_step) const {
-    const std::vector<std::size_t> indexes = list_missing_indexes();
-    return run_in_parallel(indexes.size(), kTableThreadCount, [&](std::size_t step) {
+    return run_in_parallel(indexes.size(), thread_count, [&](std::size_t step) {
       return run_step(indexes[step], make_tree_table_name(layers[indexes[step]]));
     });
   }
@@ -133,6 +155,9 @@ struct TreeOpener {
   std::span<const ImageLayer> layers;
   const std::stop_token& stop_token;
   std::vector<TablePointer> tables{layers.size()};
+  const std::size_t transfer_thread_count = context.pool.get_properties().has_network_latency
+                                                ? kRemoteTableThreadCount
+                                                : kTableThreadCount;
   const ImageLimits limits =
       context.options.limits.scale_to_image(record.sum_distinct_blob_bytes());
 };

@@ -5,10 +5,10 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
-#include "services/image/storage/page_batcher.h"
 #include "services/support/file_replacement.h"
 
 namespace rackpool::image {
@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 // Exceeds any table within the default limits, and bounds the work that a damaged head causes.
 constexpr std::uint64_t kMaxTableBytes = std::uint64_t{16} << 30;
 constexpr std::size_t kCopyBufferBytes = page_cache::kMaxPageBatchSize * kPageBytes;
+constexpr std::size_t kPublishBatchBytes = 64 * kPageBytes;
+constexpr std::size_t kPublishThreadCount = 4;
 // Cached tables leave a tenth of the file system free, or this much.
 constexpr std::uint64_t kMaxReservedBytes = 1 << 30;
 
@@ -216,11 +218,24 @@ Result<TablePointer> TableStore::open_table(const std::string& name, int descrip
 
 Status TableStore::publish_table(const std::string& name, const TablePointer& table) {
   const Head head{table->get_size(), table->get_checksum()};
-  PageBatcher batcher(pool_, {});
-  RACKPOOL_TRY(visit_pages(*table, [&](std::uint64_t offset, Bytes page) {
-    return batcher.add_page(make_body_name(name, head.checksum, offset), page);
-  }));
-  RACKPOOL_ASSIGN(uncached_count, batcher.finish());
+  std::atomic<std::uint64_t> uncached_count = 0;
+  const auto publish_batch = [&](std::size_t batch_index) -> Status {
+    const std::uint64_t start = batch_index * kPublishBatchBytes;
+    RACKPOOL_ASSIGN(part,
+                    table->read_range({start, std::min(kPublishBatchBytes, head.size - start)}));
+    const Bytes bytes = part.get_bytes();
+    std::deque<std::string> page_names;
+    std::vector<PageWrite> writes;
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kPageBytes) {
+      writes.push_back(
+          {make_shared_key(
+               page_names.emplace_back(make_body_name(name, head.checksum, start + offset))),
+           bytes.subspan(offset, std::min<std::size_t>(kPageBytes, bytes.size() - offset))});
+    }
+    return pool_.insert_pages(writes).map([&](std::uint64_t count) { uncached_count += count; });
+  };
+  RACKPOOL_TRY(run_in_parallel((head.size + kPublishBatchBytes - 1) / kPublishBatchBytes,
+                               kPublishThreadCount, publish_batch));
   if (uncached_count > 0) return {};
   return pool_.replace_page(make_shared_key(name), std::as_bytes(std::span(&head, 1)))
       .map([](bool) {});
