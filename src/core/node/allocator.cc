@@ -44,6 +44,48 @@ Status Allocator::add_draft(const AllocationRequest& request) {
   return refuse_allocation(request.bytes);
 }
 
+Result<std::uint64_t> Allocator::provide_tail(const AllocationRequest& request,
+                                              Duration& wait_duration) {
+  while (true) {
+    const std::uint64_t tail_bytes = heap_.get_tail_bytes(request.get_placement());
+    if (tail_bytes >= request.bytes) return tail_bytes;
+    if (!try_open_shard_segment(request)) RACKPOOL_TRY(ensure_capacity(request, wait_duration));
+  }
+}
+
+// A claim takes eight round trips, and a layer load needs one for each span. Under pressure, the
+// attempts of a node stay serial.
+bool Allocator::try_open_shard_segment(const AllocationRequest& request) {
+  const Placement placement = request.get_placement();
+  if (!placement.is_single_copy() || port_.get_shard_loss() != nullptr) return false;
+  const std::lock_guard shard_lock(
+      shard_claim_mutexes_[to_integer(request.shard) % shard_claim_mutexes_.size()]);
+  if (heap_.has_capacity(placement, request.bytes)) return true;
+  if (signals_.is_active(Signal::pressure)) return false;
+  std::unique_lock lock(claim_mutex_);
+  const std::optional<SegmentId> id = std::exchange(last_segments_[placement], std::nullopt);
+  lock.unlock();
+  std::optional<Segment> segment;
+  if (id) segment = table_.reopen_segment(*id, kPageLabel, request.bytes, /*is_single_copy=*/true);
+  if (!segment) {
+    Attempt attempt{request, 0, runtime_.get_time() + layout_.parameters.renew_deadline};
+    attempt.request.claimed_segment = &segment.emplace();
+    SpaceEstimate estimate = estimate_space(runtime_.get_random());
+    if (open_sampled_segment(attempt, estimate) != Shortage::none) return false;
+  }
+  lock.lock();
+  return add_segment(request, *segment) == Shortage::none;
+}
+
+std::vector<std::unique_lock<Mutex>> Allocator::block_claims() {
+  std::vector<std::unique_lock<Mutex>> locks;
+  if (port_.has_shards()) {
+    for (Mutex& mutex : shard_claim_mutexes_) locks.emplace_back(mutex);
+  }
+  locks.emplace_back(claim_mutex_);
+  return locks;
+}
+
 Result<Segment> Allocator::claim_free_segment() {
   Segment segment{};
   Duration wait_duration{};
@@ -98,6 +140,7 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
     const bool awaits_cleaning = is_value && shortage <= Shortage::needs_compaction;
     signals_.raise_with_next_poll(Signal::pressure);
     if (awaits_cleaning) signals_.raise_with_next_poll(Signal::value_priority);
+    if (request.will_be_repeated) return make_error(ErrorCode::full);
     if (!request.may_wait || exceeds_stall_budget) return refuse_allocation(request.bytes);
     if (!pressure) {
       if (!awaits_cleaning && repeats_refusal(last_refusal, request.kind, shortage))
@@ -245,6 +288,8 @@ Allocator::Shortage Allocator::add_segment(const AllocationRequest& request,
     *request.claimed_segment = segment;
     return Shortage::none;
   }
+  if (request.kind == ObjectKind::page && segment.permission.sealed_bytes == 0)
+    last_refusal_.reset();
   last_segments_[request.get_placement()] = segment.id;
   heap_.add_segment(segment, request.shard);
   return Shortage::none;
@@ -285,7 +330,6 @@ Allocator::Shortage Allocator::open_sampled_segment(const Attempt& attempt,
     if (shortage != Shortage::none) table_.free_segment(*std::exchange(segment, std::nullopt));
   } else if (is_new && !is_value) {
     page_usage_.initialize_segment(segment->id, estimate.estimate_page_segment_count());
-    last_refusal_.reset();
   }
   if (!segment) return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
   if (estimate.is_low()) request_space(request, /*is_waiting=*/false);

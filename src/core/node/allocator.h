@@ -26,6 +26,8 @@ struct AllocationRequest {
   Segment* claimed_segment = nullptr;
   // As in Placement.
   ShardId shard = kRootShard;
+  // If set, a refusal is not counted, because the caller repeats the request with `may_wait`.
+  bool will_be_repeated = false;
 
   [[nodiscard]] Placement get_placement() const { return {kind, shard}; }
 };
@@ -69,6 +71,11 @@ class Allocator {
     return {};
   }
 
+  // Returns the size of the free tail of the segment that `request` would be appended to now. It
+  // waits and fails as `append` does.
+  [[nodiscard]] Result<std::uint64_t> provide_tail(const AllocationRequest& request,
+                                                   Duration& wait_duration);
+
   // A draft has no block yet, since that would keep later objects from being sealed. Succeeds if
   // the pool has room for this and the node's other drafts.
   [[nodiscard]] Status add_draft(const AllocationRequest& request);
@@ -77,8 +84,8 @@ class Allocator {
   // Returns an empty open segment that the heap does not use. It waits and fails as a value does.
   [[nodiscard]] Result<Segment> claim_free_segment();
 
-  // While the lock is held, the heap gets no segment.
-  [[nodiscard]] std::unique_lock<Mutex> block_claims() { return std::unique_lock(claim_mutex_); }
+  // While the locks are held, the heap gets no segment.
+  [[nodiscard]] std::vector<std::unique_lock<Mutex>> block_claims();
 
  private:
   enum class Shortage {
@@ -128,6 +135,9 @@ class Allocator {
   // Returns nullopt if it has opened a segment. `attempt_count` is that of `attempt_count_` before
   // the caller waited for `claim_mutex_`.
   std::optional<FailedAttempt> run_attempt(const Attempt& attempt, std::uint64_t attempt_count);
+  // Makes one attempt for single-copy pages, beside those for other shards. Returns whether the
+  // heap has room for `request`.
+  bool try_open_shard_segment(const AllocationRequest& request);
   Shortage open_segment(const Attempt& attempt);
   Shortage open_sampled_segment(const Attempt& attempt, SpaceEstimate& estimate);
   void request_space(const AllocationRequest& request, bool is_waiting);
@@ -160,6 +170,9 @@ class Allocator {
   Duration no_progress_timeout_;
   std::atomic<bool> is_importing_{false};
   std::atomic<std::uint64_t> draft_bytes_{0};
+  // By shard, modulo their number. `try_open_shard_segment` holds one for its round trips, instead
+  // of `claim_mutex_`, which follows them in the lock order.
+  std::array<Mutex, 32> shard_claim_mutexes_;
   // One thread claims at a time, so that a node's threads do not each take a segment.
   Mutex claim_mutex_;
   // Incremented under `claim_mutex_`, when an attempt begins.

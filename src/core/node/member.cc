@@ -182,7 +182,7 @@ void Member::leave() {
   if (port.get_shard_loss() != nullptr) {
     revoke_port();
   } else {
-    const std::unique_lock claim_lock = allocator.block_claims();
+    const auto claim_locks = allocator.block_claims();
     sealing.seal_heap(true);
     const PendingRecoveryWork pending_work =
         std::max(audit.get_pending_work(), cleaning.finish_cleaning());

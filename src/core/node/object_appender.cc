@@ -87,7 +87,8 @@ Result<std::size_t> ObjectAppender::append_pages(std::span<Publish> pages,
   const PlacementHint& hint = page_request.hint;
   AllocationRequest request{.kind = ObjectKind::page,
                             .bytes = page.commit.object.get_block_bytes(),
-                            .may_wait = page_request.may_wait};
+                            .may_wait = page_request.may_wait,
+                            .will_be_repeated = page_request.will_be_repeated};
   if (const auto map = hint ? port_.get_shard_map() : nullptr; hint && map)
     request.shard = select_page_shard(*map, *hint);
   // A host can map a page only if its bytes start at a multiple of the processor's page size.
@@ -109,7 +110,7 @@ Result<std::size_t> ObjectAppender::append_page_run(std::span<Publish> pages,
                                                     BulkCall& bulk_call) {
   std::atomic<std::uint64_t>& total_bytes = heap_.get_page_bytes_in_flight();
   for (Duration wait_duration{};;) {
-    const std::uint64_t tail_bytes = heap_.get_tail_bytes(request.get_placement());
+    RACKPOOL_ASSIGN(tail_bytes, allocator_.provide_tail(request, wait_duration));
     const std::uint64_t budget_bytes = bulk_call.get_budget_bytes();
     const std::uint64_t max_bytes =
         std::min(tail_bytes, (budget_bytes - std::min(total_bytes.load(), budget_bytes)) / 2);
@@ -127,10 +128,6 @@ Result<std::size_t> ObjectAppender::append_page_run(std::span<Publish> pages,
                                     ? budget_bytes
                                     : in_flight.get_initial_total_bytes());
     };
-    if (count == 1) {
-      RACKPOOL_TRY(allocator_.append(appender_, request, write_run, wait_duration));
-      return count;
-    }
     if (appender_.try_append(request.get_placement(), bytes, 0, write_run)) return count;
   }
 }

@@ -39,6 +39,7 @@ struct PageRequest {
   PlacementHint hint;
   // As in AllocationRequest.
   bool may_wait;
+  bool will_be_repeated;
   // If it is null, a run has one page.
   BulkCall* bulk_call;
 };

@@ -56,6 +56,7 @@ Result<std::size_t> SessionWriter::insert_page_prefix(std::span<PageWrite* const
         objects_.append_pages(publishes.subspan(count, end - count),
                               {.hint = hint,
                                .may_wait = is_first && options.may_wait && !sections_.is_open(),
+                               .will_be_repeated = !is_first,
                                .bulk_call = bulk_call});
     if (!run_size && !is_first) break;
     if (has_error(run_size, ErrorCode::full)) {

@@ -1,0 +1,137 @@
+// Several threads of two nodes insert overlapping batches of pages, and one node crashes or leaves.
+#include "core/page_cache/page_batch.h"
+
+#include "simulator/campaign.h"
+#include "simulator/tests/scripted_rack.h"
+
+namespace rackpool::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kBatchSize = 12;
+constexpr std::size_t kLoaderCount = 3;
+constexpr std::size_t kBatchesPerLoader = 3;
+constexpr std::size_t kPageCount = kBatchSize * kLoaderCount * kBatchesPerLoader;
+
+// Some are stored whole with their headers, and others in chunks.
+std::string make_page(std::size_t index) {
+  return concatenate(index, std::string(index * 997 % 6000, static_cast<char>('a' + index % 26)));
+}
+
+// Consecutive batches share a page, and each has two placement hints.
+Status insert_batch(Session& session, std::size_t batch_index) {
+  std::deque<std::string> texts;
+  std::vector<PageWrite> writes;
+  for (std::size_t offset = 0; offset <= kBatchSize; ++offset) {
+    const std::size_t index = (batch_index * kBatchSize + offset) % kPageCount;
+    writes.push_back({{"", texts.emplace_back(std::to_string(index))},
+                      to_bytes(texts.emplace_back(make_page(index))),
+                      2 * index / kBatchSize});
+  }
+  return page_cache::insert_pages(session, writes);
+}
+
+void start_loaders(World& world, Rack& rack, NodeId id) {
+  NodeProcess& process = rack.get_process(id);
+  for (std::size_t loader = 0; loader < kLoaderCount; ++loader) {
+    rack.start_application_task(process, "loader", [&world, &process, loader](Node& node) {
+      Session session = node.open_session().value();
+      for (std::size_t step = 0; step < kBatchesPerLoader && !process.is_leaving; ++step) {
+        const Status status = insert_batch(session, step * kLoaderCount + loader);
+        if (!status && !(process.is_leaving && has_error(status, ErrorCode::fenced)))
+          world.recorder.report_violation("scenario", status.error().describe());
+      }
+    });
+  }
+}
+
+void check_pages(World& world, Session& session, bool may_lack_pages) {
+  for (std::size_t index = 0; index < kPageCount; ++index) {
+    const std::string expected = make_page(index);
+    std::string output(expected.size(), '?');
+    const auto size = page_cache::read_page(session, {"", std::to_string(index)}, 0,
+                                            std::as_writable_bytes(std::span(output)));
+    if (size ? output != expected : !may_lack_pages || !has_error(size, ErrorCode::not_found))
+      world.recorder.report_violation("scenario", "page ", index, " is absent or wrong");
+  }
+}
+
+void start_rack(World& world, Rack& rack) {
+  for (std::uint32_t id = 0; id < rack.get_node_count(); ++id) {
+    rack.start_node(NodeId{id});
+    wait_for_join(world, rack, NodeId{id});
+  }
+  world.wait_until([&] { return !world.devices || world.devices->is_settled(); }, "scenario",
+                   [] { return "the pool does not become redundant"; });
+}
+
+TEST(PageBatch, PagesSurviveTheEndOfAnotherLoader) {
+  const auto run_case = [](std::uint64_t seed) {
+    const bool needs_eviction = seed % 2 == 0;
+    Configuration configuration = make_configuration(2, needs_eviction ? 16 : 128, 1024);
+    configuration.seed = seed;
+    configuration.device_count = seed / 2 % 2 == 0 ? 1 : 4;
+    configuration.has_single_copies = configuration.device_count != 1;
+    configuration.schedule.slow_step_percent = 10;
+    const auto run_scenario = [&](World& world) {
+      Rack rack(world, [](Rack&, NodeProcess&) {});
+      start_rack(world, rack);
+      for (const NodeId id : {NodeId{0}, NodeId{1}}) start_loaders(world, rack, id);
+      world.scheduler.sleep_for(world.random.draw_duration(20ms));
+      if (seed / 4 % 2 == 0) {
+        rack.crash_node(NodeId{1});
+        rack.start_node(NodeId{1});
+      } else {
+        rack.request_leave(NodeId{1});
+      }
+      rack.wait_for_application_tasks();
+      world.scheduler.sleep_for(2 * configuration.pool.lease_duration);
+      rack.run_on_node(NodeId{0}, [&](Node& node) {
+        Session session = node.open_session().value();
+        check_pages(world, session, needs_eviction);
+      });
+      world.check_consistency();
+    };
+    return run_script(configuration, nullptr, run_scenario).violation;
+  };
+  for (const FailedCase& failure : run_campaign({.case_count = 48}, run_case).failures)
+    ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
+}
+
+// The simulated clock counts round trips. Each page needs a segment of its own.
+TEST(PageBatch, ClaimsInDifferentShardsOverlap) {
+  constexpr std::uint64_t kThreadCount = 4;
+  Configuration configuration = make_configuration(1, 256, 1024);
+  configuration.device_count = kThreadCount;
+  configuration.has_single_copies = true;
+  run_rack(configuration, [](World& world, Rack& rack) {
+    world.wait_until([&] { return world.devices->is_settled(); }, "scenario",
+                     [] { return "the pool does not become redundant"; });
+    const auto measure_duration = [&](std::uint64_t thread_count) {
+      const Duration start_time = world.scheduler.get_time();
+      Duration end_time{};
+      for (std::uint64_t hint = 0; hint < thread_count; ++hint) {
+        rack.start_application_task(rack.get_process(NodeId{0}), "loader", [&, hint](Node& node) {
+          Session session = node.open_session().value();
+          const std::string page(kSegmentBytes * 2 / 3, 'p');
+          std::deque<std::string> names;
+          std::vector<PageWrite> writes;
+          for (int index = 0; index < 8; ++index) {
+            names.push_back(concatenate(thread_count, ' ', hint, ' ', index));
+            writes.push_back({{"", names.back()}, to_bytes(page), hint});
+          }
+          EXPECT_TRUE(page_cache::insert_pages(session, writes));
+          end_time = world.scheduler.get_time();
+        });
+      }
+      rack.wait_for_application_tasks();
+      return end_time - start_time;
+    };
+    const Duration single_duration = measure_duration(1);
+    EXPECT_LT(measure_duration(kThreadCount).count(), 2 * single_duration.count());
+  });
+}
+
+}  // namespace
+}  // namespace rackpool::simulation
