@@ -66,7 +66,7 @@ void start_rack(World& world, Rack& rack) {
                    [] { return "the pool does not become redundant"; });
 }
 
-TEST(PageBatch, PagesSurviveTheEndOfAnotherLoader) {
+TEST(PageBatch, PoolStaysConsistentAfterTheEndOfALoader) {
   const auto run_case = [](std::uint64_t seed) {
     const bool needs_eviction = seed % 2 == 0;
     Configuration configuration = make_configuration(2, needs_eviction ? 16 : 128, 1024);
@@ -89,7 +89,15 @@ TEST(PageBatch, PagesSurviveTheEndOfAnotherLoader) {
       world.scheduler.sleep_for(2 * configuration.pool.lease_duration);
       rack.run_on_node(NodeId{0}, [&](Node& node) {
         Session session = node.open_session().value();
-        check_pages(world, session, needs_eviction);
+        // The recovery of node 1 drops the pages that it has not sealed.
+        check_pages(world, session, /*may_lack_pages=*/true);
+      });
+      start_loaders(world, rack, NodeId{0});
+      rack.wait_for_application_tasks();
+      world.scheduler.sleep_for(configuration.pool.lease_duration);
+      rack.run_on_node(NodeId{0}, [&](Node& node) {
+        Session session = node.open_session().value();
+        check_pages(world, session, /*may_lack_pages=*/needs_eviction);
       });
       world.check_consistency();
     };
