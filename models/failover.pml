@@ -15,7 +15,7 @@
  *
  * must fail: SKIP_TERM_CHECK RESPOND_BEFORE_TAIL TAIL_IGNORES_TERM SKIP_RESULT_TABLE
  * must fail: PROMOTE_INCOMPLETE_TAIL READ_INCOMPLETE_TAIL COMPLETE_LATER_TAIL KEEP_REPLICA_ID
- * must fail: RESTORE_SILENT_MEMBER RESTORE_EITHER_MEMORY
+ * must fail: RESTORE_SILENT_MEMBER RESTORE_EITHER_MEMORY READ_HEAD_AFTER_COPY
  */
 #define DEVICE_COUNT 3
 /* 4 or 5. */
@@ -228,6 +228,13 @@ proctype run_controller() {
 #define can_check(term) serves_head(term)
 #endif
 
+/* Invariant 11. */
+#ifdef READ_HEAD_AFTER_COPY
+#define can_load_head(term) (serves_head(term) && term != 1)
+#else
+#define can_load_head(term) (serves_head(term) && !has_sent_copy[head_of(term)])
+#endif
+
 inline end_read() {
   assert(value >= min_value);
   max_returned = (value > max_returned -> value : max_returned);
@@ -246,6 +253,8 @@ proctype run_reader() {
        :: term <= latest_term && can_check(term) -> min_value = max_returned
        :: term <= latest_term && can_load(term) ->
           min_value = max_returned; value = counter[load_device(term)]; has_value = true
+       :: term <= latest_term && can_load_head(term) ->
+          min_value = max_returned; value = counter[head_of(term)]; end_read()
        :: else -> term = 0
        fi }
   :: d_step { term != 0 && !has_value && can_load(term) ->

@@ -103,6 +103,23 @@ TEST_F(MoveTest, DrainedDeviceRemovesAReplicaThatNoMapHasNamed) {
   EXPECT_THAT(process.make_report().replicas, testing::IsEmpty());
 }
 
+TEST_F(MoveTest, FailoverProceedsAndCancelsTheAllocationOfAJoiner) {
+  for (const auto& process : rack.processes) process->is_allocation_blocked = true;
+  commit_change(rack, 3, DeviceState::draining);
+  const auto has_joiner_allocation = [&] {
+    return std::ranges::any_of(std::span(rack.processes).first(3), [](const auto& process) {
+      return process->prepared_plan && process->prepared_plan->role == ReplicaPlan::Role::joiner;
+    });
+  };
+  ASSERT_NE(rack.run_until(has_joiner_allocation), kNever);
+  rack.kill_device(3);
+  EXPECT_LT(rack.run_until([&] { return rack.is_available(); }), 1s);
+  rack.run_for(1s);
+  EXPECT_FALSE(has_joiner_allocation());
+  for (const std::uint32_t id : {0, 1, 2}) rack.processes[id]->is_allocation_blocked = false;
+  wait_for_redundancy(rack);
+}
+
 TEST_F(MoveTest, RestartOfAllDevicesDoesNotWaitForADrainedOne) {
   drain_device(0);
   rack.replace_memory(0);

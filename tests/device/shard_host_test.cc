@@ -19,7 +19,9 @@ class ShardHostTest : public testing::Test, shard::DeviceTransport {
     fs::create_directory(directory_.get_path() / "memory");
     fs::create_directory(map_path_.parent_path());
     host_.adopt_map(map_);
-    const ReplicaId head = host_.add_replica({kRootShard, ReplicaPlan::Role::first_head}).value();
+    const ReplicaPlan plan{kRootShard, ReplicaPlan::Role::first_head};
+    while (!host_.prepare_replica(plan)) host_.update_files({}, {});
+    const ReplicaId head = host_.add_replica(plan).value();
     ASSERT_TRUE(map_.place_head(kRootShard, {DeviceId{0}, head}));
     ASSERT_TRUE(map_.add_tail(kRootShard, {DeviceId{1}, kTail}));
     ASSERT_TRUE(map_.complete_tail(kRootShard, get_term()));
@@ -57,6 +59,22 @@ TEST_F(ShardHostTest, SurvivorServesItsTermOnlyOnceTheMapIsOnItsDisk) {
   host_.adopt_map(map_);
   EXPECT_EQ(get_served_term(), get_term());
   EXPECT_EQ(MapFile(map_path_).get_map().value_or(ShardMap{}).version, map_.version);
+}
+
+TEST_F(ShardHostTest, AllocatedMemoryStaysUntilItsPlanIsCancelled) {
+  const auto count_replicas = [this] {
+    return ReplicaFiles(directory_.get_path() / "memory").list_replicas(map_).size();
+  };
+  const ReplicaPlan plan{ShardId{1}, ReplicaPlan::Role::tail};
+  EXPECT_FALSE(host_.prepare_replica(plan));
+  EXPECT_EQ(count_replicas(), 1);
+  host_.update_files({}, {});
+  host_.update_files({}, {});
+  EXPECT_TRUE(host_.prepare_replica(plan));
+  EXPECT_EQ(count_replicas(), 2);
+  EXPECT_FALSE(host_.prepare_replica(std::nullopt));
+  host_.update_files({}, {});
+  EXPECT_EQ(count_replicas(), 1);
 }
 
 TEST_F(ShardHostTest, TornWriteLeavesThePreviousMap) {

@@ -144,6 +144,11 @@ class VirtualProcess final : public ReplicaHost {
     return create_shard_map({.pool_bytes = 64 << 20, .is_remote = true}, device_count_);
   }
 
+  bool prepare_replica(const std::optional<ReplicaPlan>& plan) override {
+    prepared_plan = plan;
+    return plan && !is_allocation_blocked;
+  }
+
   Result<ReplicaId> add_replica(const ReplicaPlan& plan) override {
     if (!has_space && plan.role != ReplicaPlan::Role::restored_head)
       return make_error(ErrorCode::full, "no memory");
@@ -196,6 +201,8 @@ class VirtualProcess final : public ReplicaHost {
   std::map<ShardId, ReplicaReport> running;
   std::uint64_t store_key_number = 0;
   bool has_space = true;
+  bool is_allocation_blocked = false;
+  std::optional<ReplicaPlan> prepared_plan;
   bool is_paused = false;
 
  private:

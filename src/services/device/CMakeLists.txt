@@ -15,6 +15,7 @@ target_link_libraries(rackpool_device_status PUBLIC rackpool_support nlohmann_js
 
 add_library(rackpool_device STATIC controller.cc disk_monitor.cc etcd_client.cc etcd_map_store.cc
                                    etcd_process.cc etcd_supervisor.cc map_planner.cc
-                                   reset_counter.cc shard_host.cc store_key.cc)
+                                   replica_allocator.cc reset_counter.cc shard_host.cc
+                                   store_key.cc)
 target_link_libraries(rackpool_device PUBLIC rackpool_device_status spdlog::spdlog
                       PRIVATE rackpool_registry_names PkgConfig::device_curl)

@@ -82,6 +82,26 @@ ShardMap Controller::plan_device_change(DeviceId own_device, ShardMap map) {
   return map;
 }
 
+// Calls wait for a head, so only a head interrupts an allocation that is still planned.
+std::optional<ReplicaPlan> Controller::select_allocation(
+    const std::vector<ReplicaPlan>& plans) const {
+  using Role = ReplicaPlan::Role;
+  const auto get_rank = [this](const ReplicaPlan& plan) {
+    return std::pair(plan.role == Role::first_head || plan.role == Role::restored_head,
+                     plan == prepared_plan_);
+  };
+  const bool has_space = clock_.get_time() >= next_allocation_time_.load();
+  std::optional<ReplicaPlan> best_plan;
+  for (const ReplicaPlan& plan : plans) {
+    if (!pending_replicas_.contains(plan.shard) &&
+        (has_space || plan.role == Role::restored_head) &&
+        (!best_plan || get_rank(plan) > get_rank(*best_plan))) {
+      best_plan = plan;
+    }
+  }
+  return best_plan;
+}
+
 void Controller::update_pending_replicas(const ShardMap& map,
                                          const std::vector<ReplicaPlan>& plans) {
   std::erase_if(pending_replicas_, [&](const auto& entry) {
@@ -92,21 +112,15 @@ void Controller::update_pending_replicas(const ShardMap& map,
     host_.remove_replica(shard);
     return true;
   });
-  for (const ReplicaPlan& plan : plans) {
-    if (pending_replicas_.contains(plan.shard)) continue;
-    if (plan.role != ReplicaPlan::Role::restored_head &&
-        clock_.get_time() < next_allocation_time_.load()) {
-      continue;
-    }
-    if (const Result<ReplicaId> replica = host_.add_replica(plan)) {
-      pending_replicas_[plan.shard] = {plan, *replica};
-    } else {
-      spdlog::error("cannot add a replica of shard {}: {}", to_integer(plan.shard),
-                    replica.error().message);
-      next_allocation_time_.store(clock_.get_time() + kAllocationRetryDelay);
-    }
-    // An allocation takes time, so the next one needs a new view.
-    break;
+  prepared_plan_ = select_allocation(plans);
+  if (!host_.prepare_replica(prepared_plan_) || !prepared_plan_) return;
+  const ReplicaPlan plan = *prepared_plan_;
+  if (const Result<ReplicaId> replica = host_.add_replica(plan)) {
+    pending_replicas_[plan.shard] = {plan, *replica};
+  } else {
+    spdlog::error("cannot add a replica of shard {}: {}", to_integer(plan.shard),
+                  replica.error().message);
+    next_allocation_time_.store(clock_.get_time() + kAllocationRetryDelay);
   }
 }
 
@@ -125,7 +139,6 @@ ShardMap Controller::plan_map(const RackView& view, const ShardMap& map) {
   live_time_ = is_live ? live_time_.value_or(clock_.get_time()) : std::optional<TimePoint>();
   if (!is_live || !live_time_) return map;
   const MapPlanner planner(view, map, *is_live);
-  // A failover never waits for an allocation.
   ShardMap next = planner.apply_observations();
   if (next.version != map.version) return next;
 

@@ -57,6 +57,9 @@ class ReplicaHost {
   virtual void forget_map() = 0;
   // Returns the first map of a new pool.
   [[nodiscard]] virtual Result<ShardMap> create_map() = 0;
+  // Allocates the memory for `plan` in the background, and releases that for any other plan.
+  // Returns whether the allocation has ended, which `add_replica` requires.
+  [[nodiscard]] virtual bool prepare_replica(const std::optional<ReplicaPlan>& plan) = 0;
   // The replica stays until `remove_replica`, or until a map has named it and a later one does not.
   [[nodiscard]] virtual Result<ReplicaId> add_replica(const ReplicaPlan& plan) = 0;
   virtual void remove_replica(ShardId shard) = 0;
@@ -94,6 +97,9 @@ class Controller {
   // Returns the map after the requested change, or after that of this device's own entry.
   [[nodiscard]] ShardMap plan_device_change(DeviceId own_device, ShardMap map);
   [[nodiscard]] ShardMap plan_map(const RackView& view, const ShardMap& map);
+  // Returns the plan whose memory is allocated next, if any.
+  [[nodiscard]] std::optional<ReplicaPlan> select_allocation(
+      const std::vector<ReplicaPlan>& plans) const;
   void update_pending_replicas(const ShardMap& map, const std::vector<ReplicaPlan>& plans);
   // `map` is the host's from before the call to the store. Returns whether it adopted a new one.
   bool handle_result(const RackView& view, const ShardMap* map, const Result<StoredValue>& result);
@@ -114,6 +120,8 @@ class Controller {
   std::mutex request_mutex_;
   ControlRequest request_;
   std::map<ShardId, PendingReplica> pending_replicas_;
+  // The argument of the last `prepare_replica`.
+  std::optional<ReplicaPlan> prepared_plan_;
   // Since when some shard has had no tail.
   std::optional<TimePoint> degradation_time_;
   TimePoint next_poll_time_;

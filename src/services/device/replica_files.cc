@@ -21,6 +21,26 @@
 #include "services/support/files.h"
 
 namespace rackpool::device {
+
+// The size of a range that is unmapped or punched in one call. The kernel holds locks meanwhile
+// that page faults and other mappings need, and visits the page tables of each node that maps it.
+constexpr std::uint64_t kReleaseStepBytes = 2 << 20;
+
+class ReplicaMapping {
+ public:
+  explicit ReplicaMapping(MutableBytes bytes) : bytes_(bytes) {}
+  ReplicaMapping(const ReplicaMapping&) = delete;
+  ~ReplicaMapping() {
+    for (std::size_t position = 0; position < bytes_.size(); position += kReleaseStepBytes)
+      ::munmap(&bytes_[position], std::min(kReleaseStepBytes, bytes_.size() - position));
+  }
+
+  [[nodiscard]] std::byte* get_address() const { return bytes_.data(); }
+
+ private:
+  const MutableBytes bytes_;
+};
+
 namespace {
 
 namespace fs = std::filesystem;
@@ -53,7 +73,8 @@ Status allocate_file_range(int descriptor, std::uint64_t begin, std::uint64_t en
 // Allocates `ranges` of the pool's address space, and the header. Other processes may allocate
 // meanwhile, so it repeats the check for what is still missing.
 Status allocate_pool_ranges(const FileDescriptor& file, std::span<const PoolRange> ranges,
-                            const MemoryBudget& budget, MemoryHeadroom headroom) {
+                            const MemoryBudget& budget, MemoryHeadroom headroom,
+                            const std::stop_token& stop) {
   constexpr std::uint64_t kPartBytes = 8 << 20;
   struct FileRange {
     std::uint64_t begin;
@@ -83,6 +104,8 @@ Status allocate_pool_ranges(const FileDescriptor& file, std::span<const PoolRang
   std::uint64_t unchecked_bytes = kPartBytes;
   for (const auto& [begin, end] : file_ranges) {
     for (std::uint64_t position = begin; position < end; position += kPartBytes) {
+      if (stop.stop_requested())
+        return make_error(ErrorCode::unavailable, "the allocation was cancelled");
       if (unchecked_bytes >= kPartBytes) {
         RACKPOOL_TRY(check_memory());
         unchecked_bytes = 0;
@@ -97,14 +120,15 @@ Status allocate_pool_ranges(const FileDescriptor& file, std::span<const PoolRang
 
 class MappedReplica final : public shard::ReplicaMemory {
  public:
-  MappedReplica(void* address, std::size_t size, FileDescriptor file,
+  MappedReplica(std::shared_ptr<ReplicaMapping> mapping, FileDescriptor file,
                 std::unique_ptr<SessionRecord> record, std::shared_ptr<MemoryBudget> budget)
-      : header_(*static_cast<ReplicaHeader*>(address)),
-        size_(size),
+      : mapping_(std::move(mapping)),
+        header_(*reinterpret_cast<ReplicaHeader*>(mapping_->get_address())),
         budget_(std::move(budget)),
         file_(std::move(file)),
         record_(std::move(record)),
-        change_count_(record_->get_state().round_count) {}
+        recorded_count_(record_->get_state().round_count),
+        change_count_(recorded_count_.load()) {}
 
   ~MappedReplica() override {
     struct stat status = {};
@@ -113,7 +137,6 @@ class MappedReplica final : public shard::ReplicaMemory {
     } else {
       std::ignore = record_->recreate_if_deleted();
     }
-    ::munmap(&header_, size_);
   }
 
   std::byte* get_address() override { return reinterpret_cast<std::byte*>(&header_) + kPageBytes; }
@@ -126,6 +149,7 @@ class MappedReplica final : public shard::ReplicaMemory {
     if (!std::atomic_ref(header_.change_count).compare_exchange_strong(count, count + 1))
       return false;
     change_count_.store(count + 1, std::memory_order_release);
+    recorded_count_.store(count + 1, std::memory_order_release);
     return true;
   }
 
@@ -162,6 +186,7 @@ class MappedReplica final : public shard::ReplicaMemory {
 
   // Allocates the ranges of `shard`, but releases the segments for which `is_needed` is false.
   Status allocate_shard(const ShardMap& map, ShardId shard, MemoryHeadroom headroom,
+                        const std::stop_token& stop,
                         const std::function<bool(SegmentId)>& is_needed) {
     const Geometry& geometry = map.geometry;
     const PoolOffset segments_begin = geometry.get_segment_offset(SegmentId{0});
@@ -175,7 +200,7 @@ class MappedReplica final : public shard::ReplicaMemory {
         segments.push_back(SegmentId((offset - segments_begin) >> geometry.segment_shift));
     }
     // `is_needed` may load from these ranges.
-    RACKPOOL_TRY(allocate_ranges(ranges, headroom));
+    RACKPOOL_TRY(allocate_ranges(ranges, headroom, stop));
     for (const SegmentId segment : segments) {
       const PoolRange range{geometry.get_segment_offset(segment), geometry.get_segment_bytes()};
       if (is_needed(segment)) {
@@ -185,11 +210,12 @@ class MappedReplica final : public shard::ReplicaMemory {
         absent_segments_.push_back(segment);
       }
     }
-    return allocate_ranges(ranges, headroom);
+    return allocate_ranges(ranges, headroom, stop);
   }
 
-  Status allocate_ranges(std::span<const PoolRange> ranges, MemoryHeadroom headroom) {
-    Status status = allocate_pool_ranges(file_, ranges, *budget_, headroom);
+  Status allocate_ranges(std::span<const PoolRange> ranges, MemoryHeadroom headroom,
+                         const std::stop_token& stop) {
+    Status status = allocate_pool_ranges(file_, ranges, *budget_, headroom, stop);
     if (has_error(status, ErrorCode::full)) budget_->report_shortage();
     return status;
   }
@@ -214,26 +240,31 @@ class MappedReplica final : public shard::ReplicaMemory {
   }
 
   // Without the record, a kill of this process would lose the replica.
-  void handle_tick() override { std::ignore = record_->recreate_if_deleted(); }
+  void handle_tick() override {
+    std::ignore = record_->recreate_if_deleted();
+    // A new record lacks the changes that were counted during its creation.
+    const std::uint64_t count = change_count_.load();
+    if (std::uint64_t recorded_count = recorded_count_.load(); recorded_count < count)
+      recorded_count_.compare_exchange_strong(recorded_count, count);
+  }
 
  private:
+  const std::shared_ptr<ReplicaMapping> mapping_;
   ReplicaHeader& header_;
-  const std::size_t size_;
   const std::shared_ptr<MemoryBudget> budget_;
   std::vector<SegmentId> absent_segments_;
   const FileDescriptor file_;
   const std::unique_ptr<SessionRecord> record_;
-  // The count in `record_`, which is never ahead of the header's.
-  const std::atomic_ref<std::uint64_t> change_count_;
+  // The count in `record_`, and that of this process. Neither is ever ahead of the header's.
+  const std::atomic_ref<std::uint64_t> recorded_count_;
+  std::atomic<std::uint64_t> change_count_;
 };
 
-Result<std::unique_ptr<MappedReplica>> map_replica(FileDescriptor file, const ShardMap& map,
-                                                   std::shared_ptr<MemoryBudget> budget) {
+Result<std::unique_ptr<MappedReplica>> open_replica(std::shared_ptr<ReplicaMapping> mapping,
+                                                    FileDescriptor file,
+                                                    std::shared_ptr<MemoryBudget> budget) {
   RACKPOOL_ASSIGN(record, open_session_record(file));
-  const std::size_t size = get_file_bytes(map);
-  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (address == MAP_FAILED) return make_system_error("cannot map a replica");
-  return std::make_unique<MappedReplica>(address, size, std::move(file), std::move(record),
+  return std::make_unique<MappedReplica>(std::move(mapping), std::move(file), std::move(record),
                                          std::move(budget));
 }
 
@@ -259,6 +290,15 @@ std::shared_ptr<MemoryBudget> ReplicaFiles::provide_budget(const ShardMap& map) 
                                              2 * map.geometry.get_segment_bytes());
   }
   return budget_;
+}
+
+Result<std::shared_ptr<ReplicaMapping>> ReplicaFiles::map_file(const FileDescriptor& file,
+                                                               const ShardMap& map) const {
+  const std::size_t size = get_file_bytes(map);
+  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (address == MAP_FAILED) return make_system_error("cannot map a replica");
+  return mappings_.emplace_back(
+      std::make_shared<ReplicaMapping>(MutableBytes(static_cast<std::byte*>(address), size)));
 }
 
 std::optional<ShardMap> ReplicaFiles::load_map() const {
@@ -297,7 +337,8 @@ std::vector<fs::path> ReplicaFiles::list_stale_paths() const {
 }
 
 Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
-    const ShardMap& map, ShardId shard, ReplicaId replica, bool omits_segments) const {
+    const ShardMap& map, ShardId shard, ReplicaId replica, bool omits_segments,
+    const std::stop_token& stop) const {
   const fs::path path = get_path(shard, replica);
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   const ReplicaHeader header{.pool_id = map.geometry.pool_id,
@@ -307,26 +348,30 @@ Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
       ::ftruncate(file.get(), static_cast<off_t>(get_file_bytes(map))) != 0) {
     return make_system_error(concatenate("cannot create ", path));
   }
-  RACKPOOL_ASSIGN(memory, map_replica(std::move(file), map, provide_budget(map)));
-  RACKPOOL_TRY(memory->allocate_shard(map, shard, MemoryHeadroom::half,
+  RACKPOOL_ASSIGN(mapping, map_file(file, map));
+  RACKPOOL_ASSIGN(memory, open_replica(std::move(mapping), std::move(file), provide_budget(map)));
+  RACKPOOL_TRY(memory->allocate_shard(map, shard, MemoryHeadroom::half, stop,
                                       [&](SegmentId) { return !omits_segments; }));
   return std::move(memory);
 }
 
 Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::restore_replica(
-    const ShardMap& map, ShardId shard, ReplicaId previous, ReplicaId replica) const {
+    const ShardMap& map, ShardId shard, ReplicaId previous, ReplicaId replica,
+    const std::stop_token& stop) const {
   const fs::path path = get_path(shard, replica);
   if (::link(get_path(shard, previous).c_str(), path.c_str()) != 0)
     return make_system_error(concatenate("cannot create ", path));
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   if (!file) return make_system_error(concatenate("cannot open ", path));
-  RACKPOOL_ASSIGN(memory, map_replica(std::move(file), map, provide_budget(map)));
+  RACKPOOL_ASSIGN(mapping, map_file(file, map));
+  RACKPOOL_ASSIGN(memory, open_replica(std::move(mapping), std::move(file), provide_budget(map)));
   const bool keeps_all_segments =
       map.device_count < kMinReplicatedDeviceCount || !map.marks.exist();
   MappedReplica& mapped_replica = *memory;
-  RACKPOOL_TRY(memory->allocate_shard(map, shard, MemoryHeadroom::none, [&](SegmentId segment) {
-    return keeps_all_segments || mapped_replica.is_segment_in_use(map, segment);
-  }));
+  RACKPOOL_TRY(
+      memory->allocate_shard(map, shard, MemoryHeadroom::none, stop, [&](SegmentId segment) {
+        return keeps_all_segments || mapped_replica.is_segment_in_use(map, segment);
+      }));
   return std::move(memory);
 }
 
@@ -344,10 +389,15 @@ void ReplicaFiles::remove_replicas_except(const std::vector<ReplicaReport>& kept
         header && ::fstat(file.get(), &status) == 0 && status.st_nlink == 0) {
       SessionRecord::remove_if_unused(get_record_user(file.get()), header->instance_id);
       // A node may still map the file. Its term word is clear, or its reset count has changed.
-      ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, kPageBytes,
-                  status.st_size);
+      for (std::uint64_t begin = kPageBytes; std::cmp_less(begin, status.st_size);) {
+        const std::uint64_t end = round_up(begin + 1, kReleaseStepBytes);
+        ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    static_cast<off_t>(begin), static_cast<off_t>(end - begin));
+        begin = end;
+      }
     }
   }
+  std::erase_if(mappings_, [](const auto& mapping) { return mapping.use_count() == 1; });
 }
 
 Status remove_replica_directory(const fs::path& directory) {

@@ -6,13 +6,17 @@
 #pragma once
 
 #include <filesystem>
+#include <stop_token>
 
+#include "core/base/file_descriptor.h"
 #include "core/base/memory_budget.h"
 #include "core/fabric/shard/shard_server.h"
 #include "rackpool/pool.h"
 #include "services/device/device_report.h"
 
 namespace rackpool::device {
+
+class ReplicaMapping;
 
 // For one thread at a time, except that `save_map` may overlap the other methods.
 class ReplicaFiles {
@@ -27,21 +31,27 @@ class ReplicaFiles {
   [[nodiscard]] std::vector<ReplicaReport> list_replicas(const ShardMap& map) const;
   [[nodiscard]] std::vector<std::filesystem::path> list_stale_paths() const;
   // Returns zeroed memory, which is allocated except for omitted segments. Fails with `full` if it
-  // does not fit.
+  // does not fit, and with `unavailable` soon after a stop request.
   [[nodiscard]] Result<std::unique_ptr<shard::ReplicaMemory>> create_replica(
-      const ShardMap& map, ShardId shard, ReplicaId replica, bool omits_segments = false) const;
+      const ShardMap& map, ShardId shard, ReplicaId replica, bool omits_segments = false,
+      const std::stop_token& stop = {}) const;
   // Gives the memory of `previous` the further id `replica`. If the pool has second copies, only
   // the segments with contents keep their memory, so that the device has room for tails.
   [[nodiscard]] Result<std::unique_ptr<shard::ReplicaMemory>> restore_replica(
-      const ShardMap& map, ShardId shard, ReplicaId previous, ReplicaId replica) const;
-  // It also removes their SessionRecords.
+      const ShardMap& map, ShardId shard, ReplicaId previous, ReplicaId replica,
+      const std::stop_token& stop = {}) const;
+  // It also removes their SessionRecords, and unmaps the memories that have been destroyed.
   void remove_replicas_except(const std::vector<ReplicaReport>& kept_replicas) const;
 
  private:
   [[nodiscard]] std::filesystem::path get_path(ShardId shard, ReplicaId replica) const;
   [[nodiscard]] std::shared_ptr<MemoryBudget> provide_budget(const ShardMap& map) const;
+  [[nodiscard]] Result<std::shared_ptr<ReplicaMapping>> map_file(const FileDescriptor& file,
+                                                                 const ShardMap& map) const;
 
   std::filesystem::path directory_;
+  // Any thread may destroy a replica's memory, and must not wait for its page tables.
+  mutable std::vector<std::shared_ptr<ReplicaMapping>> mappings_;
   // All replicas share it. The first one creates it.
   mutable std::shared_ptr<MemoryBudget> budget_;
 };

@@ -134,29 +134,40 @@ Result<ShardMap> ShardHost::create_map() {
   return map;
 }
 
-Result<ReplicaId> ShardHost::add_replica(const ReplicaPlan& plan) {
+ReplicaAllocator::MemoryResult ShardHost::allocate_replica(const ReplicaPlan& plan,
+                                                           ReplicaId replica,
+                                                           const std::stop_token& stop) const {
   using Role = ReplicaPlan::Role;
-  const State state = get_state();
-  const ReplicaId replica{get_system_runtime().get_random() | 1};
-  RACKPOOL_ASSIGN(
-      memory,
-      plan.role == Role::restored_head
-          ? files_.restore_replica(*state.map, plan.shard, plan.previous, replica)
-          : files_.create_replica(*state.map, plan.shard, replica,
-                                  plan.role == Role::first_head &&
-                                      state.map->device_count >= kMinReplicatedDeviceCount));
+  // The memory of a cancelled allocation may be needed.
+  remove_unused_files();
+  const std::shared_ptr<const ShardMap> map = get_map();
+  const bool omits_segments =
+      plan.role == Role::first_head && map->device_count >= kMinReplicatedDeviceCount;
+  RACKPOOL_ASSIGN(memory,
+                  plan.role == Role::restored_head
+                      ? files_.restore_replica(*map, plan.shard, plan.previous, replica, stop)
+                      : files_.create_replica(*map, plan.shard, replica, omits_segments, stop));
   if (options_.device_words != nullptr)
     memory->publisher = {local::get_replica_words(memory->get_address()), *options_.device_words,
                          plan.shard};
-  auto origin = plan.role == Role::tail || plan.role == Role::joiner
-                    ? shard::ReplicaOrigin::empty
-                    : shard::ReplicaOrigin::restored;
-  if (plan.role == Role::first_head) {
-    origin = shard::ReplicaOrigin::initial;
-    RACKPOOL_TRY(fill_initial_memory(*state.map, plan.shard, memory->get_address()));
-  }
-  RACKPOOL_TRY(state.server->add_replica(plan.shard, replica, origin, std::move(memory)));
-  return replica;
+  if (plan.role == Role::first_head)
+    RACKPOOL_TRY(fill_initial_memory(*map, plan.shard, memory->get_address()));
+  return std::move(memory);
+}
+
+bool ShardHost::prepare_replica(const std::optional<ReplicaPlan>& plan) {
+  // A small replica then needs no further step of the controller.
+  return allocator_.request_memory(plan, std::chrono::milliseconds(10));
+}
+
+Result<ReplicaId> ShardHost::add_replica(const ReplicaPlan& plan) {
+  auto origin = shard::ReplicaOrigin::empty;
+  if (plan.role == ReplicaPlan::Role::first_head) origin = shard::ReplicaOrigin::initial;
+  if (plan.role == ReplicaPlan::Role::restored_head) origin = shard::ReplicaOrigin::restored;
+  return allocator_.take_memory(
+      [&](ReplicaId replica, std::unique_ptr<shard::ReplicaMemory> memory) {
+        return get_state().server->add_replica(plan.shard, replica, origin, std::move(memory));
+      });
 }
 
 // It fails if a concurrent adoption has made the replica a member, which then stays.
@@ -164,9 +175,17 @@ void ShardHost::remove_replica(ShardId shard) {
   std::ignore = get_state().server->remove_replica(shard);
 }
 
-void ShardHost::remove_unused_files() {
+void ShardHost::update_files(Duration timeout, const std::stop_token& stop) {
+  allocator_.run_request(std::bind_front(&ShardHost::allocate_replica, this), timeout, stop);
+  remove_unused_files();
+}
+
+void ShardHost::remove_unused_files() const {
+  // First, because a replica passes from the allocator to the server.
+  const std::optional<ReplicaReport> allocated_replica = allocator_.find_allocated_replica();
   DeviceReport report;
   if (!add_to_report(report)) return;
+  if (allocated_replica) report.replicas.push_back(*allocated_replica);
   report.replicas.insert(report.replicas.end(), report.saved_replicas.begin(),
                          report.saved_replicas.end());
   files_.remove_replicas_except(report.replicas);

@@ -5,6 +5,7 @@
 
 #include "services/device/controller.h"
 #include "services/device/map_file.h"
+#include "services/device/replica_allocator.h"
 #include "services/device/replica_files.h"
 
 namespace rackpool::device {
@@ -34,11 +35,13 @@ class ShardHost final : public ReplicaHost {
   void adopt_map(const ShardMap& map) override;
   void forget_map() override;
   [[nodiscard]] Result<ShardMap> create_map() override;
+  [[nodiscard]] bool prepare_replica(const std::optional<ReplicaPlan>& plan) override;
   [[nodiscard]] Result<ReplicaId> add_replica(const ReplicaPlan& plan) override;
   void remove_replica(ShardId shard) override;
 
-  // Frees the memory of the replicas that have ended. For the controller's thread.
-  void remove_unused_files();
+  // Waits at most `timeout` for a `prepare_replica`, and allocates its memory. Then frees that of
+  // the replicas that have ended. For a thread of its own, since both grow with the pool.
+  void update_files(Duration timeout, const std::stop_token& stop);
   // Writes a newly adopted map to `map_file`. With `probes_disk`, it also writes if there is none.
   // For a thread of its own, since it waits for the disk.
   [[nodiscard]] Status persist_map(bool probes_disk);
@@ -56,12 +59,17 @@ class ShardHost final : public ReplicaHost {
   };
 
   [[nodiscard]] State get_state() const;
+  [[nodiscard]] ReplicaAllocator::MemoryResult allocate_replica(const ReplicaPlan& plan,
+                                                                ReplicaId replica,
+                                                                const std::stop_token& stop) const;
+  void remove_unused_files() const;
   // Logs `status` if it is the first of a series of failures.
   [[nodiscard]] Status log_disk_error(Status status);
   [[nodiscard]] bool may_be_named(const ShardMap& map, const ReplicaReport& saved) const;
 
   const ShardHostOptions options_;
   const ReplicaFiles files_;
+  ReplicaAllocator allocator_;
   // The map that an earlier process saved, or null.
   std::shared_ptr<const ShardMap> saved_map_;
   MapFile map_file_;

@@ -277,10 +277,12 @@ class RunningDevice final : public DeviceProcess {
     start_thread("device-control", [this] {
       const RackView view = get_view();
       store_->set_addresses(list_etcd_addresses());
-      if (controller_->run_step(view)) return Duration();
-      host_->remove_unused_files();
-      return kControllerInterval;
+      return controller_->run_step(view) ? Duration() : kControllerInterval;
     });
+    threads_.emplace_back([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) host_->update_files(kControllerInterval, stop);
+    });
+    pthread_setname_np(threads_.back().native_handle(), "device-files");
     threads_.emplace_back([this](const std::stop_token& stop) { adopt_peer_maps(stop); });
     start_thread("device-map", [this, probe_time = TimePoint()]() mutable {
       const bool probes_disk = clock_.get_time() >= probe_time;

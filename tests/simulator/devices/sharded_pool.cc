@@ -17,7 +17,7 @@ class ShardedPool::Mapper final : public shard::MemberMapper {
  public:
   explicit Mapper(ShardedPool& pool) : pool_(pool) {}
 
-  std::optional<shard::MemberMapping> map_member(ShardId shard, Role,
+  std::optional<shard::MemberMapping> map_member(ShardId shard, const ReplicaChain&,
                                                  const ChainMember& member) override {
     DeviceState& state = pool_.get_state(member.device);
     if (!state.images.contains(shard)) return std::nullopt;

@@ -26,7 +26,7 @@ DirectReader::DirectReader(std::shared_ptr<MapCache> maps, std::unique_ptr<Membe
       end_offset_(map_.geometry.get_end_offset()),
       views_(map_.get_shard_count()),
       mapper_(std::move(mapper)) {
-  // A read section should not wait for a mapping.
+  // A read section should not allocate.
   for (std::uint32_t shard = 0; shard < views_.size(); ++shard) create_view(ShardId{shard});
 }
 
@@ -40,34 +40,40 @@ inline bool DirectReader::MemberView::is_current(ShardId shard) const {
 }
 
 std::optional<DirectReader::MemberView> DirectReader::confirm_member(ShardId shard,
-                                                                     MemberMapper::Role role,
+                                                                     const ReplicaChain& chain,
                                                                      const ChainMember& member,
-                                                                     std::uint64_t term) {
-  const std::optional<MemberMapping> mapping = mapper_->map_member(shard, role, member);
+                                                                     bool serves_reads) {
+  const std::optional<MemberMapping> mapping = mapper_->map_member(shard, chain, member);
   if (!mapping) return std::nullopt;
   const std::uint64_t reset_count = mapping->device->reset_count.load();
   const MemberView view{
-      *mapping,
-      make_term_word(member.replica, term, role == MemberMapper::Role::loaded, reset_count),
-      reset_count};
+      *mapping, make_term_word(member.replica, chain.term, serves_reads, reset_count), reset_count};
   if (!RACKPOOL_MUTANT(skip_term_confirmation) && !view.is_current(shard)) return std::nullopt;
   return view;
 }
 
+std::optional<DirectReader::ShardView> DirectReader::confirm_chain(ShardId shard,
+                                                                   const ReplicaChain& chain) {
+  if (chain.is_lost || !chain.head.exists()) return std::nullopt;
+  // Also for an incomplete tail, which is then mapped before its copy ends.
+  if (chain.tail.exists()) {
+    const auto tail = confirm_member(shard, chain, chain.tail, /*serves_reads=*/true);
+    const auto head = confirm_member(shard, chain, chain.head, /*serves_reads=*/false);
+    if (tail && head) return ShardView{*tail, *head};
+  }
+  if (chain.is_tail_complete) return std::nullopt;
+  const auto head = confirm_member(shard, chain, chain.head, /*serves_reads=*/true);
+  if (!head) return std::nullopt;
+  return ShardView{*head, *head, chain.has_lost_pages};
+}
+
 const DirectReader::ShardView* DirectReader::create_view(ShardId shard) {
-  using Role = MemberMapper::Role;
   if (is_creating_view_.test_and_set()) return nullptr;
   BOOST_SCOPE_EXIT_ALL(this) { is_creating_view_.clear(); };
-  const ReplicaChain chain = maps_->get_map()->get_chain(shard);
-  if (chain.is_lost || !chain.head.exists()) return nullptr;
-  const std::optional<MemberView> loaded = confirm_member(
-      shard, Role::loaded, chain.tail.exists() ? chain.tail : chain.head, chain.term);
-  const std::optional<MemberView> head =
-      loaded && chain.tail.exists() ? confirm_member(shard, Role::head, chain.head, chain.term)
-                                    : loaded;
-  if (!loaded || !head) return nullptr;
-  const ShardView* const view = &all_views_.emplace_back(
-      ShardView{*loaded, *head, chain.has_lost_pages && !chain.tail.exists()});
+  const std::optional<ShardView> confirmed_view =
+      confirm_chain(shard, maps_->get_map()->get_chain(shard));
+  if (!confirmed_view) return nullptr;
+  const ShardView* const view = &all_views_.emplace_back(*confirmed_view);
   views_[to_integer(shard)].store(view);
   return view;
 }

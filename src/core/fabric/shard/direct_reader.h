@@ -7,6 +7,7 @@
 // 5. A replica's term word is cleared before its memory is released, and names the replica.
 // 6. After each term word, a reader compares the reset count of that member's device. A file can
 //    also be overwritten with an older copy while its device runs, which the change counts reveal.
+// The head takes the role of a missing tail, and under invariant 11 that of an incomplete one.
 #pragma once
 
 #include <deque>
@@ -26,13 +27,13 @@ struct MemberMapping {
 // One thread calls it at a time.
 class MemberMapper {
  public:
-  enum class Role : std::uint8_t { loaded, head };
-
   virtual ~MemberMapper() = default;
 
-  // Returns nullopt if the member's memory is unavailable. The addresses stay readable as long as
-  // the mapper exists, but may show other memory after a later call for `shard` and `role`.
-  [[nodiscard]] virtual std::optional<MemberMapping> map_member(ShardId shard, Role role,
+  // `member` is the head or the tail of `chain`. It never waits, and returns nullopt while that
+  // memory is unavailable or not yet mapped. The addresses stay readable as long as the mapper
+  // exists, but may show other memory after a call whose `chain` lacks the member.
+  [[nodiscard]] virtual std::optional<MemberMapping> map_member(ShardId shard,
+                                                                const ReplicaChain& chain,
                                                                 const ChainMember& member) = 0;
 };
 
@@ -56,7 +57,7 @@ class DirectReader {
 
     [[nodiscard]] bool is_current(ShardId shard) const;
   };
-  // Immutable. In a chain of one, both members are the same.
+  // Immutable. While the head serves reads, both members are the same.
   struct ShardView {
     MemberView loaded;
     MemberView head;
@@ -78,9 +79,10 @@ class DirectReader {
     return view != nullptr ? view : create_view(shard);
   }
   [[gnu::cold]] const ShardView* create_view(ShardId shard);
-  [[nodiscard]] std::optional<MemberView> confirm_member(ShardId shard, MemberMapper::Role role,
+  [[nodiscard]] std::optional<MemberView> confirm_member(ShardId shard, const ReplicaChain& chain,
                                                          const ChainMember& member,
-                                                         std::uint64_t term);
+                                                         bool serves_reads);
+  [[nodiscard]] std::optional<ShardView> confirm_chain(ShardId shard, const ReplicaChain& chain);
   // Whether `offset` may be in a segment without memory, which a load would allocate.
   [[nodiscard, gnu::cold]] bool may_be_released(const ShardView& view, PoolOffset offset) const;
   // Returns whether the calling thread's earlier loads through `view` count.

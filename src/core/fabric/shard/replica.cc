@@ -74,7 +74,8 @@ std::optional<std::size_t> Replica::execute_in_stream(const Request& request,
                                                       const ReplyAddress& address,
                                                       ResponseBuffer& buffer) noexcept {
   const RequestHeader& header = request.header;
-  const std::scoped_lock lock(mutex_);
+  ReplicaLock lock(mutex_);
+  if (head_term_.load() == header.term) state_.prepare_memory(request, lock);
   // The sender of a read at a head that omits lines has not yet seen that the tail is complete.
   const bool is_served = is_receiver_ ? request.is_read() && stream_ && term_ == header.term
                                       : head_term_.load() == header.term &&
@@ -121,7 +122,7 @@ bool Replica::finish_record() {
     memory_->publisher.publish_change();
   if (is_receiver_) return true;
   RACKPOOL_EVENT(shard_record_created, to_integer(shard_), position_.term, position_.number);
-  if (!stream_) report_commit(shard_, position_);
+  if (!stream_ || has_unsent_copy_parts_) report_commit(shard_, position_);
   return true;
 }
 
@@ -161,6 +162,7 @@ std::optional<std::size_t> Replica::apply_record(const Request& request,
       end_replica();
       return write_status(buffer, ResponseStatus::wrong_term);
     }
+    if (has_unsent_copy_parts_) report_commit(shard_, position_);
     if (stream_ && !RACKPOOL_MUTANT(acknowledge_before_joiner)) {
       send_record(
           DeferredResponse{address, make_acknowledgement(received_count_, false), received_count_});
@@ -190,6 +192,11 @@ void Replica::continue_copy() {
   while (has_unsent_copy_parts_ && copy_records_.size() < kMaxCopyRecordCount) {
     begin_record();
     has_unsent_copy_parts_ = state_.add_copy_part();
+    // Invariant 11 of shard_map.h.
+    if (!has_unsent_copy_parts_ && !(is_receiver_ && RACKPOOL_MUTANT(read_tail_during_move))) {
+      read_term_.store(0);
+      publish_term();
+    }
     if (!finish_record()) return;
     copy_records_.push_back(send_record());
   }
@@ -212,14 +219,14 @@ void Replica::detach_all_ports() noexcept {
 }
 
 void Replica::handle_tick() {
-  const std::scoped_lock lock(mutex_);
-  if (!memory_->is_intact()) end_replica();
   memory_->handle_tick();
+  ReplicaLock lock(mutex_);
+  if (!memory_->is_intact()) end_replica();
   if (head_term_.load() != 0) ++tick_count_;
   if (term_ != 0 && has_contents_ && !has_ended_) state_.refresh_local_time();
   if (stream_) stream_->handle_tick();
-  state_.get_segments().release_next_segment();
   if (RACKPOOL_MUTANT(publish_term_after_serving)) publish_term(/*is_tick=*/true);
+  state_.get_segments().release_next_segment(lock);
 }
 
 std::optional<ReplicaStatus> Replica::get_status() {
@@ -301,10 +308,10 @@ bool Replica::adopt_chain(const ReplicaChain& chain) noexcept {
     position_ = {term_, 0};
     head_term_.store(term_);
   }
-  const bool is_last = is_head ? !chain.tail.exists() : !chain.joiner.exists();
-  if (is_head ? !chain.is_tail_complete : is_last) report_commit(shard_, position_);
-  if (has_contents_ && (is_last || (!is_head && RACKPOOL_MUTANT(read_tail_during_move))))
+  if (has_contents_ && !(is_head && chain.is_tail_complete)) {
+    report_commit(shard_, position_);
     read_term_.store(term_);
+  }
   publish_term();
   update_stream(chain);
   return !has_ended_;

@@ -79,7 +79,8 @@ class Replica {
   std::atomic<std::uint64_t> head_term_{0};
   std::atomic<std::uint64_t> read_term_{0};
 
-  std::mutex mutex_;
+  // Leases and heartbeats take it, so see invariant 4 of segment_memory.h.
+  PriorityInheritingMutex mutex_;
   ShardState state_;
   // The latest term of which it was a member.
   std::uint64_t term_ = 0;

@@ -6,7 +6,7 @@
 // 1. Each shard is linearizable. An ordered batch completes on one shard before it continues on the
 //    next.
 // 2. The head executes a change, and sends the resulting words and lines to the tail in one gapless
-//    stream. It responds to any request only after the tail has acknowledged a later record.
+//    stream. It responds, except under 11, only after the tail has acknowledged a later record.
 // 3. A read at the tail counts only with a term check at the head, sent after the read began.
 // 4. A replica serves only its latest term. Each term's head was a complete member of the previous
 //    term, so a term's calls cannot complete once the next has served one.
@@ -15,10 +15,13 @@
 //    only after it has acknowledged the whole copy.
 // 7. The map names replicas, not devices. A restarted device has none of its earlier replica ids.
 // 8. A port becomes `revoking` in the root, then `revoked` in all other shards, then in the root.
-// 9. A move adds a third member, the joiner, behind the tail, which then answers nothing before the
-//    joiner. A stream outlasts a term, so a shard has two complete copies throughout.
+// 9. A move adds a third member, the joiner, behind the tail, which then acknowledges nothing
+//    before the joiner. A stream outlasts a term, so a shard has two complete copies throughout.
 // 10. A head with a complete tail omits the lines of the segments that SingleCopyMarks names, and
 //    zeroes them. So only their loss differs between the members, and it reads as zeros.
+// 11. The source of a copy serves reads at once until it sends the copy's last record. No new
+// member
+//    can succeed it without that record, which follows every change that those reads have seen.
 #pragma once
 
 #include <optional>

@@ -43,7 +43,7 @@ class ReplicaMemory {
   [[nodiscard]] virtual std::vector<SegmentId> list_absent_segments() const { return {}; }
   // It rises whenever the device lacks memory for any of its replicas.
   [[nodiscard]] virtual std::uint64_t get_shortage_count() const { return 0; }
-  // These two are called like `record_progress`. An allocation, even of an empty range, fails
+  // These two may overlap any call for another range. An allocation, even of an empty range, fails
   // unless the device has `reserved_bytes` more. A released range reads as zeros.
   [[nodiscard]] virtual bool allocate_range(PoolRange /*range*/, std::uint64_t /*reserved_bytes*/) {
     return true;
@@ -53,7 +53,7 @@ class ReplicaMemory {
   }
   // Checked after each read.
   [[nodiscard]] virtual bool is_intact() const;
-  // Called every kTickInterval, and never during `record_progress`.
+  // Called every kTickInterval. It may overlap the other calls.
   virtual void handle_tick() {}
 
   // Set before the first store, if nodes map the memory.
@@ -142,7 +142,8 @@ class ShardServer {
   // latest request that had one. The root's head detaches the port at once. A device that becomes
   // the head later revokes it at the next attach of that node id.
   void detach_port(Incarnation incarnation);
-  // To be called every kTickInterval. It retransmits lost records.
+  // To be called every kTickInterval, by one thread that serves no requests. It retransmits lost
+  // records, and may release a segment of each replica.
   void handle_tick();
 
   // For the controller.

@@ -179,6 +179,23 @@ std::size_t ShardState::serve_read(const Request& request, MutableBytes output) 
   return header.status == ResponseStatus::success ? output.size() : sizeof header;
 }
 
+void ShardState::prepare_memory(const Request& request, ReplicaLock& lock) {
+  SegmentMemory::Allocations allocations;
+  const RequestHeader& header = request.header;
+  const std::size_t count = is_attached(header.issuer) ? header.entry_count : 0;
+  for (std::size_t index = 0; header.type == RequestType::execute && index < count; ++index) {
+    const WordOperation operation = request.get_entry<ShardOperation>(index).decode();
+    if (device_.is_permission_change(operation) && is_own_range(operation.offset, kWordBytes))
+      segments_.anticipate_operation(operation, lock, allocations);
+  }
+  for (std::size_t index = 0; header.type == RequestType::write_lines && index < count; ++index) {
+    const auto range = request.get_entry<PoolRange>(index);
+    if (is_own_range(range.offset, range.size))
+      segments_.anticipate_stores(range, lock, allocations);
+  }
+  segments_.set_allocations(std::move(allocations));
+}
+
 std::vector<std::byte> ShardState::execute_request(const Request& request,
                                                    const SilenceMeter& measure_silence) {
   const Incarnation issuer = request.header.issuer;

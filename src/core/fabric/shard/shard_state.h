@@ -58,6 +58,8 @@ class ShardState {
   [[nodiscard]] SegmentMemory& get_segments() { return segments_; }
   // The functions for a head add their changes to this record.
   [[nodiscard]] RecordBuilder& get_record() { return executor_.get_memory().get_record(); }
+  // Precedes `execute_request`, and releases `lock` for each of the request's system calls.
+  void prepare_memory(const Request& request, ReplicaLock& lock);
   // Returns the response to a request that is no read.
   [[nodiscard]] std::vector<std::byte> execute_request(const Request& request,
                                                        const SilenceMeter& measure_silence);
