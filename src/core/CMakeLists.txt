@@ -5,8 +5,9 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS *.cc)
 list(FILTER core_sources EXCLUDE REGEX "/executor_(main|image)\\.cc$")
 
-# Its children share the process's memory, but not the sanitizers' state of a thread.
-set_property(SOURCE fabric/transport/file/executor_launcher.cc
+# See base/shared_memory_child.h.
+set_property(SOURCE fabric/pool_file/address_space_holder.cc
+                    fabric/transport/file/executor_launcher.cc
              PROPERTY COMPILE_OPTIONS -fno-sanitize=all)
 
 # Their pointer arithmetic leaves the hashed object on purpose, for prefetches only.

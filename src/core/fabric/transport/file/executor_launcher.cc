@@ -15,14 +15,12 @@
 #include <memory>
 
 #include "core/base/errors.h"
+#include "core/base/shared_memory_child.h"
 
 extern "C" {
 // Defined in executor_image.cc.
 [[gnu::visibility("hidden")]] extern const std::byte rackpool_executor_begin[];
 [[gnu::visibility("hidden")]] extern const std::byte rackpool_executor_end[];
-// The C library's other name for `clone`. The thread sanitizer treats the usual one as `fork`.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
-int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
 }
 
 namespace rackpool {
@@ -38,17 +36,13 @@ tl::unexpected<Error> make_launch_error(std::string_view system_call) {
 // Both children share this process's memory while their parent is suspended. They use only their
 // own stack and system calls, with all signals blocked.
 struct SpawnContext {
-  struct alignas(16) Stack {
-    std::array<std::byte, 64 << 10> bytes;
-  };
-
   int executable;
   int socket;
   std::array<const char*, 3> arguments;
   // Set by the intermediate child.
   pid_t process_id;
-  Stack intermediate_stack;
-  Stack executor_stack;
+  ChildStack intermediate_stack;
+  ChildStack executor_stack;
 };
 
 int send_failure(const SpawnContext& context, const decltype(ExecutorStartResponse::text)& text) {
@@ -69,8 +63,8 @@ int execute_program(void* argument) {
 
 int run_intermediate_child(void* argument) {
   auto& context = *static_cast<SpawnContext*>(argument);
-  const int flags = CLONE_VM | CLONE_VFORK | SIGCHLD;
-  context.process_id = __clone(execute_program, &context.executor_stack + 1, flags, &context);
+  context.process_id = start_shared_memory_child(execute_program, context.executor_stack,
+                                                 CLONE_VFORK | SIGCHLD, &context);
   return context.process_id > 0 ? 0 : send_failure(context, {"clone"});
 }
 
@@ -81,17 +75,10 @@ Result<pid_t> spawn_process(const std::filesystem::path& pool_file, int executab
   context->socket = socket;
   context->arguments = {"rackpool-executor", pool_file.c_str()};
 
-  // Unlike pthread_sigmask, the system call also blocks the C library's own signals.
-  const std::uint64_t all_signals = ~std::uint64_t{0};
-  std::uint64_t previous_mask = 0;
-  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &all_signals, &previous_mask, sizeof previous_mask);
-  const pid_t child_id = __clone(run_intermediate_child, &context->intermediate_stack + 1,
-                                 CLONE_VM | CLONE_VFORK, context.get());
-  const int error_number = errno;
-  if (child_id > 0) syscall(SYS_wait4, child_id, nullptr, __WCLONE, nullptr);
-  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &previous_mask, nullptr, sizeof previous_mask);
-  errno = error_number;
+  const pid_t child_id = start_shared_memory_child(
+      run_intermediate_child, context->intermediate_stack, CLONE_VFORK, context.get());
   if (child_id < 0) return make_launch_error("clone");
+  TEMP_FAILURE_RETRY(syscall(SYS_wait4, child_id, nullptr, __WCLONE, nullptr));
   return context->process_id;
 }
 

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "core/fabric/executor/kill_timer.h"
-#include "core/fabric/pool_file/pool_mapping.h"
+#include "core/fabric/pool_file/address_space_holder.h"
 #include "core/fabric/pool_file/write_session.h"
 #include "core/fabric/transport/file/executor_presence.h"
 #include "core/fabric/transport/ring/ring_server.h"
@@ -60,6 +60,7 @@ class FileExecutor {
       if (server.is_pool_stale())
         return make_pool_file_error(file_.get_path(), "was overwritten with an older copy");
       if (!is_pool_in_use(file_)) return {};
+      address_space_holder_.start_for_large_pool(mapping_);
       port_endings_.wait(ticket, std::min(session_.maintain_storage(mapping_), kUseCheckInterval));
     }
   }
@@ -69,6 +70,7 @@ class FileExecutor {
   const PoolMapping& mapping_;
   Runtime& runtime_ = get_system_runtime();
   EventCount port_endings_{runtime_};
+  AddressSpaceHolder address_space_holder_;
 };
 
 }  // namespace

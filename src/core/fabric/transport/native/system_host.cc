@@ -9,7 +9,7 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/worker.h"
-#include "core/fabric/pool_file/pool_mapping.h"
+#include "core/fabric/pool_file/address_space_holder.h"
 #include "core/fabric/pool_file/write_session.h"
 #include "core/fabric/transport/native/host.h"
 
@@ -27,8 +27,10 @@ class SystemMapping final : public Mapping {
   [[nodiscard]] Status begin_session(FilePreparer prepare_file) {
     RACKPOOL_ASSIGN(session, WriteSession::begin(get_checked(locked_file_), prepare_file));
     session_ = std::move(session);
-    storage_checker_.start("pool-storage", ThreadPriority::normal,
-                           [this] { return session_->maintain_storage(*mapping_); });
+    storage_checker_.start("pool-storage", ThreadPriority::normal, [this] {
+      address_space_holder_.start_for_large_pool(*mapping_);
+      return session_->maintain_storage(*mapping_);
+    });
     return {};
   }
 
@@ -70,6 +72,7 @@ class SystemMapping final : public Mapping {
   std::optional<PoolFile> locked_file_;
   std::unique_ptr<PoolMapping> mapping_;
   std::unique_ptr<WriteSession> session_;
+  AddressSpaceHolder address_space_holder_;
   Worker storage_checker_{get_system_runtime()};
 };
 
