@@ -11,6 +11,9 @@ namespace rackpool {
 // everything in it is freed, and passes what exceeds it on to the heap.
 std::pmr::memory_resource* get_thread_arena();
 
+// Enlarges the calling thread's arena to `byte_count`, unless a block of it is in use.
+void reserve_thread_arena(std::size_t byte_count);
+
 // Makes the start of the calling thread's arena resident, as much as a sample of the segments uses.
 // A page fault can wait for the mmap lock too.
 void prefault_thread_arena();

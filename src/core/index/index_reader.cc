@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/base/errors.h"
+#include "core/base/thread_arena.h"
 #include "core/index/bucket_check.h"
 
 namespace rackpool {
@@ -39,7 +40,7 @@ IndexReader::IndexReader(Port& port, const Layout& layout, Runtime& runtime, Sta
 
 // Reserved memory costs nothing until it is used.
 void IndexReader::grow_scratch(std::size_t lookup_count) {
-  const std::size_t count = std::bit_ceil(std::min(lookup_count, kMaxBatchSize));
+  const std::size_t count = std::bit_ceil(lookup_count);
   if (count <= reserved_count_) return;
   hashes_.resize(count);
   lines_.resize(2 * kMaxLevelCount * count);
@@ -47,14 +48,23 @@ void IndexReader::grow_scratch(std::size_t lookup_count) {
   searches_.resize(count);
   candidates_.resize(count);
   loads_.resize(2 * count);
-  objects_.reserve(count * kMaxSmallBlockBytes);
+  static_assert(kMaxBatchSize * kMaxSmallBlockBytes <= kMaxRemoteBatchBytes);
+  objects_.reserve(std::min(count * kMaxSmallBlockBytes, kMaxRemoteBatchBytes));
   other_object_.reserve(kMaxSmallBlockBytes);
   windows_.reserve(count);
   window_bytes_.reserve(std::min(kMaxWindowBytes, port_.get_round_trip_bytes()));
   range_requests_.reserve(count);
   range_lookup_indexes_.reserve(count);
-  ranges_.reserve_scratch(count);
+  ranges_.reserve_scratch(std::min(count, kMaxRemoteBatchBytes / kChunkBytes));
   reserved_count_ = count;
+}
+
+void IndexReader::reserve_remote_scratch(std::size_t lookup_count) {
+  // The port and the link list each line of a round trip several times.
+  constexpr std::size_t kArenaBytesPerLookup = 1024;
+  static_assert(kMaxLevelCount * kMaxRemoteBatchSize <= UINT16_MAX);
+  grow_scratch(std::min(lookup_count, kMaxRemoteBatchSize));
+  reserve_thread_arena(reserved_count_ * kArenaBytesPerLookup);
 }
 
 void IndexReader::record_failure(const Failure& failure, ErrorCode code) {
@@ -289,6 +299,28 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
   }
 }
 
+[[gnu::noinline]] std::size_t IndexReader::select_prefix(const Batch& batch, std::size_t count,
+                                                         std::size_t level_count) {
+  const auto [min_count, max_bytes] = *batch.prefix;
+  std::size_t total_bytes = 0;
+  std::size_t index = 0;
+  for (; index < count; ++index) {
+    const std::uint32_t tag = Probe::make_tag(layout_, batch.kind, hashes_[index]);
+    std::size_t bytes = level_count * 2 * kLineBytes;
+    for (std::size_t level = 0; level < level_count; ++level) {
+      const PairWords words(&words_[(level * count + index) * kPairSlotCount], kPairSlotCount);
+      const std::uint32_t matches = match_tag(words, tag);
+      if (matches == 0) continue;
+      bytes += std::min<std::size_t>(Slot(words[std::countr_zero(matches)]).get_block_bytes(),
+                                     kMaxSmallBlockBytes + batch.lookups[index].output.size());
+    }
+    if (index >= min_count && total_bytes + bytes > max_bytes) break;
+    total_bytes += bytes;
+  }
+  *batch.prefix = {index, total_bytes};
+  return index;
+}
+
 [[gnu::always_inline]] inline bool IndexReader::add_candidate(const Batch& batch,
                                                               std::size_t lookup_index,
                                                               PairWords words,
@@ -316,7 +348,7 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
   for (std::size_t level = first_level; level-- != 0;) {
     if (level_scores_[level] > level_scores_[first_level]) first_level = level;
   }
-  const bool loads_one_level = !port_.has_network_latency() &&
+  const bool loads_one_level = !port_.has_network_latency() && batch.prefix == nullptr &&
                                (count > 1 || 3 * lookup_score_ < 4 * level_scores_[first_level]);
   const std::size_t step_level_count = loads_one_level ? 1 : level_count;
   // The others follow from the largest down.
@@ -342,6 +374,8 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
         }
       }
       load_buckets(batch, 2 * first_pair, 2 * (pair_count - first_pair));
+      if (batch.prefix != nullptr)
+        searches = searches.first(select_prefix(batch, count, level_count));
     }
     const std::size_t level = get_level(rank);
     std::size_t remaining_count = 0;
@@ -384,6 +418,7 @@ void IndexReader::search_buckets(const Batch& batch, KeyLines lines, KeyWords wo
     return find_candidates_in_levels(batch, count);
   }
   load_buckets(batch, 0, 2 * count);
+  if (batch.prefix != nullptr) count = select_prefix(batch, count, 1);
 
   Candidate* candidate = candidates_.data();
   for (std::size_t index = 0; index < count; ++index) {
@@ -525,6 +560,20 @@ void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoc
 
 void IndexReader::look_up_and_trace(std::span<Lookup> lookups, Epoch epoch) {
   look_up_groups({ObjectKind::value, lookups, epoch, {}, true});
+}
+
+// It loads the buckets of only as many lookups as will probably fit.
+IndexReader::Prefix IndexReader::look_up_prefix(std::span<Lookup> lookups, Epoch epoch,
+                                                std::size_t min_count, std::size_t max_bytes) {
+  RACKPOOL_ASSERT(min_count <= std::min(reserved_count_, kMaxBatchSize) &&
+                  max_bytes <= kMaxRemoteBatchBytes);
+  const std::size_t count = std::min(
+      lookups.size(), std::clamp(max_bytes / bytes_per_lookup_, min_count, reserved_count_));
+  Prefix prefix{min_count, max_bytes};
+  budget_.reset_timer();
+  look_up_group({ObjectKind::value, lookups.first(count), epoch, {}, true, &prefix}, count);
+  bytes_per_lookup_ = prefix.byte_count / prefix.lookup_count;
+  return prefix;
 }
 
 void IndexReader::end_trace() {

@@ -51,6 +51,9 @@ class IndexReader {
  public:
   // A batch of up to this many lookups takes two round trips, or three with large values.
   static constexpr std::size_t kMaxBatchSize = 1024;
+  // The same for `look_up_prefix`, where each load is a message.
+  static constexpr std::size_t kMaxRemoteBatchSize = 8192;
+  static constexpr std::size_t kMaxRemoteBatchBytes = std::size_t{8} << 20;
   // On a direct port, a batch is split into groups whose scratch fits the first-level cache.
   static constexpr std::size_t kDirectGroupSize = 64;
 
@@ -64,8 +67,10 @@ class IndexReader {
   // Both are called outside the read section, so that nothing inside it allocates or calls a
   // handler: the first before up to `lookup_count` lookups, and the second after them.
   void reserve_scratch(std::size_t lookup_count) {
-    if (lookup_count > reserved_count_) grow_scratch(lookup_count);
+    if (lookup_count > reserved_count_) grow_scratch(std::min(lookup_count, kMaxBatchSize));
   }
+  // As `reserve_scratch`, for `look_up_prefix`.
+  void reserve_remote_scratch(std::size_t lookup_count);
   void report_failures() {
     if (!failures_.empty()) describe_failures();
   }
@@ -77,6 +82,14 @@ class IndexReader {
   // The same for values. `get_trace` describes all lookups between `begin_trace` and `end_trace`,
   // which need no read section.
   void look_up_and_trace(std::span<Lookup> lookups, Epoch epoch);
+  // The same for the first `min_count` of `lookups`, at most kMaxBatchSize, and for as many more as
+  // keep the transfers of all within `max_bytes`, at most kMaxRemoteBatchBytes.
+  struct Prefix {
+    std::size_t lookup_count;
+    std::size_t byte_count;
+  };
+  [[nodiscard]] Prefix look_up_prefix(std::span<Lookup> lookups, Epoch epoch, std::size_t min_count,
+                                      std::size_t max_bytes);
   void begin_trace() { trace_ = {}; }
   void end_trace();
   [[nodiscard]] const TransactionTrace& get_trace() const { return trace_; }
@@ -128,6 +141,8 @@ class IndexReader {
     Epoch epoch;
     std::span<FoundObject> found;
     bool needs_counts = false;
+    // Only in `look_up_prefix`. It has the two limits at first, and then the result.
+    Prefix* prefix = nullptr;
   };
 
   // A lookup whose error lacks its message. It has a damaged slot or bucket, or an invalid key.
@@ -153,6 +168,9 @@ class IndexReader {
   std::size_t find_candidates_in_levels(const Batch& batch, std::size_t count);
   // Loads `line_count` of `lines_` from `first_line` on into the same lines of `words_`.
   void load_buckets(const Batch& batch, std::size_t first_line, std::size_t line_count);
+  // Sets `batch.prefix` from the pairs of buckets of `count` lookups, which `words_` has for one of
+  // `level_count` levels after the other. Returns its number of lookups.
+  std::size_t select_prefix(const Batch& batch, std::size_t count, std::size_t level_count);
   // Adds the first slot of `words` with the lookup's tag at `candidate`. Fails if there is none.
   bool add_candidate(const Batch& batch, std::size_t lookup_index, PairWords words,
                      Candidate*& candidate);
@@ -198,6 +216,9 @@ class IndexReader {
   // Decaying counts of the lookups, and by level of the candidates that it has had.
   std::uint32_t lookup_score_ = 0;
   std::array<std::uint32_t, kMaxLevelCount> level_scores_{};
+
+  // What a lookup of the last prefix has transferred, on average.
+  std::size_t bytes_per_lookup_ = 4 * kLineBytes;
 
   // Scratch for one batch. The vectors only grow.
   std::size_t reserved_count_ = 0;

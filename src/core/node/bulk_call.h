@@ -9,6 +9,13 @@ namespace rackpool {
 
 struct Member;
 
+// Whether a batch should trade processor time and memory for round trips: each load of `port` is a
+// message, and no open section of `sections` forbids an allocation. Mapped devices load directly.
+[[nodiscard]] inline bool is_message_batch(const Port& port, const SectionStack& sections) {
+  constexpr std::uint64_t kMinRoundTripBytes = 64 << 10;
+  return !sections.is_open() && port.get_round_trip_bytes() >= kMinRoundTripBytes;
+}
+
 // Returns how many bytes the next bulk transfer of `session` may have. It makes no round trip.
 [[nodiscard]] std::size_t get_section_byte_budget(Session& session);
 

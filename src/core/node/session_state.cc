@@ -8,6 +8,7 @@
 #include "core/index/absence_validator.h"
 #include "core/index/batch_validator.h"
 #include "core/node/access.h"
+#include "core/node/bulk_call.h"
 #include "core/node/retry_limit.h"
 #include "core/node/snapshot_reservation.h"
 
@@ -214,14 +215,32 @@ Status SessionState::erase_expired_keys(std::span<const Key> keys) {
   return true;
 }
 
+std::size_t SessionState::read_remote_section(std::span<Lookup> lookups, std::size_t min_count) {
+  static_assert(SectionByteBudget::kMaxBytes <= IndexReader::kMaxRemoteBatchBytes);
+  reader_.reserve_remote_scratch(lookups.size());
+  SectionByteBudget& budget = member_->section_byte_budget;
+  const TimePoint start_time = member_->runtime.get_time();
+  const SectionGuard section(sections_);
+  const IndexReader::Prefix prefix = reader_.look_up_prefix(
+      lookups, sections_.get_epoch(), min_count, budget.get_bytes(start_time));
+  budget.record_section(prefix.byte_count, start_time, member_->runtime.get_time());
+  return prefix.lookup_count;
+}
+
 [[gnu::always_inline]] inline bool SessionState::read_pass(std::span<Lookup> lookups,
                                                            TransactionPause* pause) {
   reader_.begin_trace();
+  const bool uses_byte_budget =
+      lookups.size() > IndexReader::kMaxBatchSize && is_message_batch(member_->port, sections_);
   for (std::span<Lookup> remaining = lookups; !remaining.empty();) {
-    const std::size_t count = count_section_lookups(remaining);
+    std::size_t count = count_section_lookups(remaining);
     if (pause != nullptr) pause->renew_pause();
-    const SectionGuard section(sections_);
-    reader_.look_up_and_trace(remaining.first(count), sections_.get_epoch());
+    if (uses_byte_budget) {
+      count = read_remote_section(remaining, count);
+    } else {
+      const SectionGuard section(sections_);
+      reader_.look_up_and_trace(remaining.first(count), sections_.get_epoch());
+    }
     remaining = remaining.subspan(count);
   }
   const bool is_complete =
@@ -248,6 +267,15 @@ Status SessionState::erase_expired_keys(std::span<const Key> keys) {
 
 Status SessionState::get_batch(std::span<Lookup> lookups) {
   if (lookups.size() <= 1) return look_up(ObjectKind::value, lookups);
+  if (lookups.size() <= IndexReader::kDirectGroupSize ||
+      !is_message_batch(member_->port, sections_))
+    return read_unexpired_batch(lookups);
+  Status status = read_unexpired_batch(distinct_lookups_.select_lookups(lookups));
+  distinct_lookups_.copy_results(lookups, status);
+  return status;
+}
+
+Status SessionState::read_unexpired_batch(std::span<Lookup> lookups) {
   Status status = read_batch(lookups);
   if (reader_.take_found_expiry() && status) [[unlikely]] {
     status = erase_expired_values(lookups, [&] { return read_batch(lookups); });

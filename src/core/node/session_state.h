@@ -7,6 +7,7 @@
 #include "core/base/process_local.h"
 #include "core/index/index_reader.h"
 #include "core/index/transaction_pause.h"
+#include "core/node/distinct_lookups.h"
 #include "core/node/member.h"
 #include "core/node/put_queue.h"
 #include "core/node/session_writer.h"
@@ -58,6 +59,8 @@ class SessionState : public ProcessLocalState<SessionState> {
   // As `look_up`, but it returns placeholders as values if `shows_placeholders`.
   Status read_unexpired_objects(ObjectKind kind, std::span<Lookup> lookups,
                                 std::span<FoundObject> found, bool shows_placeholders);
+  // As `get_batch`, but it performs repeated lookups repeatedly.
+  Status read_unexpired_batch(std::span<Lookup> lookups);
   // As `get_batch` and `look_up`, but they also return placeholders and expired values.
   Status read_batch(std::span<Lookup> lookups);
   Status read_objects(ObjectKind kind, std::span<Lookup> lookups, std::span<FoundObject> found);
@@ -65,6 +68,9 @@ class SessionState : public ProcessLocalState<SessionState> {
   // write that began before the expiry may have replaced them. It only hides a version that no such
   // write can replace: one that had expired at its publication, or any in a read-only pool.
   Status erase_expired_values(std::span<Lookup> lookups, const std::function<Status()>& repeat);
+  // Performs at least `min_count` of the first `lookups` in one section, and more as the node's
+  // SectionByteBudget allows. Returns how many.
+  std::size_t read_remote_section(std::span<Lookup> lookups, std::size_t min_count);
   // These three return false if a RetryLimit has ended them. They renew `pause`, if set.
   // Performs each of `lookups` once, and traces them.
   bool read_pass(std::span<Lookup> lookups, TransactionPause* pause = nullptr);
@@ -81,6 +87,7 @@ class SessionState : public ProcessLocalState<SessionState> {
   std::shared_ptr<Member> member_;
   SectionStack sections_;
   IndexReader reader_;
+  DistinctLookups distinct_lookups_;
   SessionWriter writer_;
   PutQueue put_queue_{writer_, *this};
   // As loaded before the current call, and whether they had changed then.
