@@ -95,6 +95,21 @@ bool Appender::try_defer_lines(const LineWrite& lines) {
   return true;
 }
 
+// A larger reservation would move the deferred lines.
+void Appender::begin_bulk_deferral(std::size_t max_bytes) {
+  send_deferred_lines();
+  max_deferred_bytes_ = max_bytes;
+}
+
+std::size_t Appender::end_bulk_deferral() {
+  max_deferred_bytes_ = heap_.port_.get_max_commit_bytes();
+  const std::lock_guard lock(mutex_);
+  const std::size_t size = deferred_bytes_.size();
+  if (size <= max_deferred_bytes_) return 0;
+  commit_deferred_lines({});
+  return size;
+}
+
 void Appender::commit(std::span<WordOperation> operations) {
   if (std::exchange(may_have_deferred_lines_, false)) {
     const std::lock_guard lock(mutex_);

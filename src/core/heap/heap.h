@@ -93,6 +93,10 @@ class Appender {
   void send_deferred_lines() {
     if (may_have_deferred_lines_) commit({});
   }
+  // Between these two, it defers up to `max_bytes`, so that many appends share one round trip. The
+  // second sends the lines, unless the port's commit carries them all, and returns the sent bytes.
+  void begin_bulk_deferral(std::size_t max_bytes);
+  [[nodiscard]] std::size_t end_bulk_deferral();
   // A `write` that takes many round trips must increment it between them.
   [[nodiscard]] ProgressCounter& get_progress() { return progress_; }
   // Announces a commit that appends nothing, so that the node does not leave before its garbage is
@@ -117,8 +121,9 @@ class Appender {
   void move_report_to(AppendReport& report);
 
   Heap& heap_;
-  const std::size_t max_deferred_bytes_;
-  // Only the session uses it. The sealing thread may have sent the lines.
+  // Only the session uses these two.
+  std::size_t max_deferred_bytes_;
+  // The sealing thread may have sent the lines.
   bool may_have_deferred_lines_ = false;
   // Guards all below. The sealing thread is the only other that takes it.
   Mutex mutex_;

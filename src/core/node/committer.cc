@@ -178,20 +178,34 @@ void Committer::commit_one(Commit& commit) {
 }
 
 void Committer::attempt_first_writes(std::span<Publish> publishes) {
+  while (attempt_undecided_writes(publishes)) {
+  }
+}
+
+bool Committer::attempt_undecided_writes(std::span<Publish> publishes) {
+  // Below this share of decided writes, an attempt loads too many keys in vain.
+  constexpr std::size_t kMaxAttemptsPerDecision = 16;
   commits_.clear();
   superseded_.clear();
   std::bitset<4096> seen_hashes;
   // Of keys with a write that neither is attempted nor can be superseded.
   std::bitset<4096> waiting_hashes;
+  std::bitset<4096> blocked_hashes;
   const std::uint64_t reserved_filter = update_foreign_filter();
   for (Publish& publish : publishes) {
     const Probe& probe = publish.commit.probe;
+    const std::size_t bit = probe.hash % seen_hashes.size();
+    if (const Outcome outcome = publish.commit.outcome; outcome != Outcome::retry) {
+      // The caller repeats these two, before the later writes of their keys.
+      if (outcome == Outcome::expired || outcome == Outcome::over_quota) blocked_hashes[bit] = true;
+      continue;
+    }
+    if (blocked_hashes[bit]) continue;
     if (reservation_.contains_commit(reserved_filter, publish.commit)) {
       if (!sections_.retains_references()) continue;
       deferred_filter_ = reserved_filter;
     }
     const auto has_same_key = [&](const Commit* other) { return probe.has_same_key(other->probe); };
-    const std::size_t bit = probe.hash % seen_hashes.size();
     const auto earlier =
         seen_hashes[bit] ? std::ranges::find_if(commits_, has_same_key) : commits_.end();
     seen_hashes[bit] = true;
@@ -219,6 +233,13 @@ void Committer::attempt_first_writes(std::span<Publish> publishes) {
     commit->outcome = Outcome::superseded;
     commit->unlinked = {};
   }
+  // A section that retains references cannot be renewed, so a RetryLimit must bound its retries.
+  if (!port_.has_network_latency() || sections_.retains_references()) return false;
+  const auto is_undecided = [](const Commit& commit) { return commit.outcome == Outcome::retry; };
+  const auto decided_count = static_cast<std::size_t>(std::ranges::count_if(
+      commits_, [&](const Commit* commit) { return !is_undecided(*commit); }));
+  return decided_count != 0 && decided_count * kMaxAttemptsPerDecision >= commits_.size() &&
+         std::ranges::count_if(publishes, is_undecided, &Publish::commit) > 1;
 }
 
 // It ends before a write that is decided but not committed, since its caller may still repeat that.

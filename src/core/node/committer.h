@@ -21,7 +21,8 @@ class Committer {
   void commit_one(Commit& commit);
   // Makes one attempt at the first write of each key, in the round trips of one. If a key's first
   // writes are unconditional, it attempts the last of those, whose success supersedes the earlier
-  // ones. The other writes keep the outcome `retry`.
+  // ones. Over a network, it repeats that with the undecided writes while enough of them succeed.
+  // The other writes keep the outcome `retry`.
   void attempt_first_writes(std::span<Publish> publishes);
   // The same, but for all writes, and none commits before one that it follows. The write before the
   // first is complete. Returns how many it has committed.
@@ -57,6 +58,9 @@ class Committer {
   template <typename Attempt>
   Commit::Outcome retry_commits(std::span<Commit* const> commits, Attempt attempt,
                                 const TimePoint& deadline = TimePoint::max());
+  // One attempt of `attempt_first_writes`, at the writes with the outcome `retry`. Returns whether
+  // another one would probably take fewer round trips than single commits.
+  bool attempt_undecided_writes(std::span<Publish> publishes);
   // As KeyReservation::get_foreign_filter. It also passes the filter's tenants to `index_`.
   std::uint64_t update_foreign_filter();
   // Whether `filter`, from `update_foreign_filter`, has a value's key of `commits`.

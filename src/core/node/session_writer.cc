@@ -5,6 +5,7 @@
 #include "core/base/errors.h"
 #include "core/index/bucket_check.h"
 #include "core/index/index_reader.h"
+#include "core/node/bulk_call.h"
 #include "core/node/member.h"
 #include "core/node/retry_limit.h"
 
@@ -18,6 +19,9 @@ using Outcome = Commit::Outcome;
 constexpr std::size_t kDirectGroupSize = 64;
 constexpr std::size_t kMaxGroupSize = 256;
 constexpr std::uint64_t kMaxGroupBytes = std::uint64_t{256} << 10;
+// Where each load is a message. The node's SectionByteBudget lowers the second.
+constexpr std::size_t kMaxMessageGroupSize = 1024;
+constexpr std::uint64_t kMaxMessageGroupBytes = std::uint64_t{1} << 20;
 constexpr std::size_t kMinWindowSize = 8;
 
 [[gnu::always_inline]] inline bool is_valid_write(const Layout& layout, ObjectKind kind,
@@ -52,6 +56,9 @@ bool needs_object(const Write& write) {
   return write.kind == Write::Kind::put || needs_tombstone(write);
 }
 
+// A group checks its conditions before its first commit.
+bool must_begin_group(const Write& write) { return write.follows_previous && write.expected; }
+
 // The allocator makes the same check for puts.
 Status check_writable(const Port& port) {
   if (port.get_shard_loss() == nullptr) [[likely]] {
@@ -74,6 +81,8 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
       allocator_(member.allocator),
       page_usage_(member.page_usage),
       counters_(*member.counters),
+      runtime_(member.runtime),
+      byte_budget_(member.section_byte_budget),
       index_(port_, layout_, member.runtime, member.clock, member.tuning.supersedes_writes,
              member.damage, member.insert_plan),
       objects_(port_, layout_, member.heap, allocator_, member.signals, member.next_sequence),
@@ -303,18 +312,41 @@ Status SessionWriter::put_batch(std::span<Write> writes) {
   return {};
 }
 
+std::size_t SessionWriter::prepare_message_group(std::span<const Write> writes,
+                                                 std::uint64_t max_bytes) {
+  std::vector<TenantId> tenants;
+  std::string_view previous_tenant;
+  std::size_t count = 0;
+  for (std::uint64_t total_bytes = 0;
+       count < std::min(writes.size(), kMaxMessageGroupSize) && total_bytes < max_bytes; ++count) {
+    const Write& write = writes[count];
+    if (count != 0 && must_begin_group(write)) break;
+    total_bytes += write.key.tenant.size() + write.key.name.size() + write.value.size();
+    if (is_valid_key(ObjectKind::value, write.key) &&
+        std::exchange(previous_tenant, write.key.tenant) != write.key.tenant)
+      tenants.push_back(get_tenant_id(layout_, write.key.tenant));
+  }
+  quota_.load_accounts(std::move(tenants));
+  return count;
+}
+
 std::size_t SessionWriter::put_group(std::span<Write> writes, BatchState& batch) {
-  const std::size_t max_count =
-      std::min(writes.size(), port_.is_direct() ? kDirectGroupSize : kMaxGroupSize);
-  grow_to(publishes_, max_count);
   quota_.begin_writes();
+  std::size_t max_count =
+      std::min(writes.size(), port_.is_direct() ? kDirectGroupSize : kMaxGroupSize);
+  std::uint64_t max_bytes = kMaxGroupBytes;
+  const bool sends_messages = writes.size() > 1 && is_message_batch(port_, sections_);
+  if (sends_messages) {
+    max_bytes = std::min(byte_budget_.get_bytes(runtime_.get_time()), kMaxMessageGroupBytes);
+    max_count = prepare_message_group(writes, max_bytes);
+  }
+  grow_to(publishes_, max_count);
   KeyHasher hasher(layout_, ObjectKind::value);
   std::size_t write_count = 0;
   std::size_t publish_count = 0;
-  for (std::uint64_t total_bytes = 0; write_count < max_count && total_bytes < kMaxGroupBytes;) {
+  for (std::uint64_t total_bytes = 0; write_count < max_count && total_bytes < max_bytes;) {
     Write& write = writes[write_count];
-    // A group checks its conditions before its first commit.
-    if (write.follows_previous && write.expected && write_count != 0) break;
+    if (must_begin_group(write) && write_count != 0) break;
     ++write_count;
     if (write.kind != Write::Kind::put) [[unlikely]] {
       write.result = make_error(ErrorCode::invalid_argument,
@@ -339,8 +371,12 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, BatchState& batch)
   while (!remaining.empty()) {
     const PublishRun run = objects_.find_run(remaining);
     std::size_t count = run.publishes.size();
-    if (const Status status = append_first_run(run, batch)) {
-      count += append_further_runs(remaining.subspan(count), batch);
+    const bool defers_runs = sends_messages && count < remaining.size();
+    if (defers_runs) objects_.get_appender().begin_bulk_deferral(kMaxMessageGroupBytes);
+    const Status status = append_first_run(run, batch);
+    if (status) count += append_further_runs(remaining.subspan(count), batch);
+    if (defers_runs) send_deferred_runs();
+    if (status) {
       commit_group(remaining.first(count));
     } else {
       quota_.end_writes();
@@ -350,6 +386,13 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, BatchState& batch)
     remaining = remaining.subspan(count);
   }
   return write_count;
+}
+
+// The sealing waits for this round trip inside a read section.
+void SessionWriter::send_deferred_runs() {
+  const TimePoint start_time = runtime_.get_time();
+  if (const std::size_t sent_bytes = objects_.get_appender().end_bulk_deferral(); sent_bytes != 0)
+    byte_budget_.record_section(sent_bytes, start_time, runtime_.get_time());
 }
 
 std::span<Publish> SessionWriter::remove_conflicts(std::span<Publish> publishes) {
@@ -406,7 +449,7 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
     if (is_ordered && publish.commit.outcome == Outcome::retry) {
       // Under contention, an attempt loads few keys in vain.
       const std::span remaining(&publish, std::to_address(publishes.end()));
-      const std::size_t count = std::min(window_size, remaining.size());
+      const std::size_t count = std::min({window_size, remaining.size(), kMaxGroupSize});
       window_size = 2 * committer_.attempt_in_order(remaining.first(count)) + kMinWindowSize;
     }
     complete_value(publish);

@@ -14,6 +14,7 @@
 
 namespace rackpool {
 
+class SectionByteBudget;
 struct Member;
 
 // One thread uses it at a time. Every operation registers that thread with the port, and ends with
@@ -84,12 +85,16 @@ class SessionWriter {
 
   // Performs a non-empty prefix of `writes`, and returns its size.
   std::size_t put_group(std::span<Write> writes, BatchState& batch);
+  // Returns how many of the first `writes` a group of up to `max_bytes` takes where each load is a
+  // message, and loads their tenants' accounts.
+  std::size_t prepare_message_group(std::span<const Write> writes, std::uint64_t max_bytes);
   // Fails the publishes whose conditions are already false, and returns the others.
   std::span<Publish> remove_conflicts(std::span<Publish> publishes);
   // Charges and appends the first run of a group, which may wait.
   Status append_first_run(const PublishRun& run, BatchState& batch);
   // Charges and appends further runs without waiting. Returns the number of their publishes.
   std::size_t append_further_runs(std::span<Publish> publishes, const BatchState& batch);
+  void send_deferred_runs();
   void commit_group(std::span<Publish> publishes);
 
   Status check_page(const Key& key, std::size_t page_size) const;
@@ -115,6 +120,8 @@ class SessionWriter {
   Allocator& allocator_;
   PageUsage& page_usage_;
   SharedCounters& counters_;
+  Runtime& runtime_;
+  SectionByteBudget& byte_budget_;
   IndexWriter index_;
   ObjectAppender objects_;
   Committer committer_;

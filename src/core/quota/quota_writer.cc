@@ -1,5 +1,6 @@
 #include "core/quota/quota_writer.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "core/base/backoff.h"
@@ -13,6 +14,15 @@ TenantAccount& QuotaWriter::find_account(TenantId tenant) {
   last_tenant_ = tenant;
   last_account_ = entry->second.get();
   return *last_account_;
+}
+
+void QuotaWriter::load_accounts(std::vector<TenantId> tenants) {
+  std::erase_if(tenants, [this](TenantId tenant) { return recent_accounts_.contains(tenant); });
+  if (tenants.empty()) return;
+  std::ranges::sort(tenants);
+  tenants.erase(std::ranges::unique(tenants).begin(), tenants.end());
+  for (const std::shared_ptr<TenantAccount>& account : accounts_.get_accounts(tenants))
+    recent_accounts_.emplace(account->tenant, account);
 }
 
 // Other sessions write the other stripes, so they are read only when this session's stripe passes a

@@ -39,6 +39,8 @@ class QuotaWriter {
   [[nodiscard]] TenantAccount& get_account(TenantId tenant) {
     return tenant == last_tenant_ ? *last_account_ : find_account(tenant);
   }
+  // Makes `get_account` take no round trip for `tenants`, which may repeat, in one round trip.
+  void load_accounts(std::vector<TenantId> tenants);
 
   // Returns whether the tenant may write the blocks. A refusal rests on a total from this call.
   // `wait_duration` sums the waits that share one timeout.

@@ -47,9 +47,31 @@ std::shared_ptr<TenantAccount> TenantAccounts::get_account(TenantId tenant) {
   std::unique_lock lock(mutex_);
   if (const auto entry = accounts_.find(tenant); entry != accounts_.end()) return entry->second;
   lock.unlock();
-  auto account = std::make_shared<TenantAccount>(tenant);
-  update_budgets(*account, has_limits() ? table_.load_tenant(tenant) : TenantTable::Change{});
-  lock.lock();
+  return add_account(has_limits() ? table_.load_tenant(tenant) : TenantTable::Change{tenant});
+}
+
+std::vector<std::shared_ptr<TenantAccount>> TenantAccounts::get_accounts(
+    std::span<const TenantId> tenants) {
+  std::vector<std::shared_ptr<TenantAccount>> accounts;
+  accounts.reserve(tenants.size());
+  std::vector<TenantTable::Change> states;
+  states.reserve(tenants.size());
+  std::unique_lock lock(mutex_);
+  for (const TenantId tenant : tenants) {
+    const auto entry = accounts_.find(tenant);
+    entry != accounts_.end() ? accounts.push_back(entry->second) : states.push_back({tenant});
+  }
+  lock.unlock();
+  // A change without an addend only loads its tenant.
+  if (has_limits()) table_.add_usage(states);
+  for (const TenantTable::Change& state : states) accounts.push_back(add_account(state));
+  return accounts;
+}
+
+std::shared_ptr<TenantAccount> TenantAccounts::add_account(const TenantTable::Change& state) {
+  auto account = std::make_shared<TenantAccount>(state.tenant);
+  update_budgets(*account, state);
+  const std::lock_guard lock(mutex_);
   if (accounts_.size() % kMaxIdleAccountCount == kMaxIdleAccountCount - 1) {
     // A session sets the phase before it locks `mutex_` and drops its reference. A flush takes a
     // reference before it clears the phase.
@@ -58,7 +80,7 @@ std::shared_ptr<TenantAccount> TenantAccounts::get_account(TenantId tenant) {
              entry.second.use_count() == 1;
     });
   }
-  return accounts_.try_emplace(tenant, std::move(account)).first->second;
+  return accounts_.try_emplace(state.tenant, std::move(account)).first->second;
 }
 
 bool TenantAccounts::is_outdated(const TenantAccount& account) const {

@@ -90,6 +90,9 @@ class TenantAccounts {
 
   // It takes a round trip for a tenant that this node has not written lately.
   [[nodiscard]] std::shared_ptr<TenantAccount> get_account(TenantId tenant);
+  // The same for distinct `tenants`, in one round trip.
+  [[nodiscard]] std::vector<std::shared_ptr<TenantAccount>> get_accounts(
+      std::span<const TenantId> tenants);
   [[nodiscard]] std::size_t assign_stripe() { return next_stripe_++ % TenantAccount::kStripeCount; }
   // Whether the account's total is older than two flushes.
   [[nodiscard]] bool is_outdated(const TenantAccount& account) const;
@@ -124,6 +127,8 @@ class TenantAccounts {
  private:
   void merge_phase(TenantAccount& account, std::uint64_t recount_phase);
   void request_flush();
+  // Creates the account of `state.tenant`, unless another thread has, and returns it.
+  std::shared_ptr<TenantAccount> add_account(const TenantTable::Change& state);
   TenantTable::Change add_to_table(TenantId tenant, const TenantUsage& changes);
   // By default, with the lower bound of the limit.
   void update_budgets(TenantAccount& account, const TenantTable::Change& state,
