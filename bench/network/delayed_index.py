@@ -82,7 +82,7 @@ def main() -> None:
     parser.add_argument("--lookups-per-s", type=float, default=20e6, help="offered by all clients")
     parser.add_argument("--updates-per-lookup", type=float, default=0.1)
     parser.add_argument("--duration", type=float, default=8, help="seconds for each batch size")
-    parser.add_argument("pool_flags", nargs="*", default=["--devices=16"])
+    parser.add_argument("pool_flags", nargs="*", default=["--devices=4"])
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         rack = Path(directory, "rack")
