@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <boost/unordered/unordered_map.hpp>
+#include <deque>
 #include <thread>
 
 #include "core/base/file_descriptor.h"
@@ -23,6 +24,12 @@ constexpr std::size_t kMaxUnsentResponseBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxUnsentRecordBytes = std::size_t{64} << 20;
 // Of one connection in one round.
 constexpr std::size_t kMaxServedBytes = 64 << 10;
+// A round ends with the bulk connection that reaches this, and each request counts as at least
+// kMinRequestBytes. So a lease waits for 16 small requests, however many nodes send them.
+constexpr std::size_t kMaxBulkBytes = 64 << 10;
+constexpr std::size_t kMinRequestBytes = 4 << 10;
+// The root's records have a pipe of their own, so that no lease waits behind the other shards'.
+constexpr std::size_t kRootPeerRingBytes = Pipe::kMaxRingBytes / 2;
 constexpr Duration kReconnectInterval = 20ms;
 // While the thread polls rings: how often it checks the sockets, and for how long it polls a ring
 // that stays empty.
@@ -33,23 +40,38 @@ constexpr Duration kMaxIdleDuration = 4ms;
 constexpr std::uint64_t kListenerId = 0;
 constexpr std::uint64_t kInboxId = 1;
 
+// The stream of one peer's records: the root's, or those of the other shards.
+struct PeerLane {
+  DeviceId device;
+  bool is_root;
+};
+
 struct Connection {
   template <typename... Arguments>
   explicit Connection(Arguments&&... arguments) : pipe(std::forward<Arguments>(arguments)...) {}
 
+  // Whether it is a node's, and not of the lease lane.
+  [[nodiscard]] bool is_bulk() const {
+    return pipe.get_ring_bytes() > Pipe::kMinRingBytes &&
+           pipe.get_ring_bytes() < kRootPeerRingBytes;
+  }
+
   Pipe pipe;
   std::uint64_t id = 0;
   // Set if this device has connected, and so receives responses.
-  std::optional<DeviceId> peer;
+  std::optional<PeerLane> peer;
   // Of the lease lane's latest request that had one.
   Incarnation lease_issuer = Incarnation::none;
   bool is_polled = false;
+  // Whether its latest turn found no message, and no event has followed.
+  bool is_drained = false;
+  bool is_unsent = false;
   TimePoint last_use_time;
 };
 
 // A message that another thread sends. It is a request if it has a peer.
 struct InboxMessage {
-  std::optional<DeviceId> peer;
+  std::optional<PeerLane> peer;
   shard::ReplyAddress address;
   std::vector<std::byte> bytes;
 };
@@ -100,8 +122,8 @@ class PollingServer final : public PipeServer {
   void send_response(const shard::ReplyAddress& address, Bytes response) override {
     send_message(std::nullopt, address, response);
   }
-  void send_peer_request(DeviceId device, ShardId, Bytes request) override {
-    send_message(device, {}, request);
+  void send_peer_request(DeviceId device, ShardId shard, Bytes request) override {
+    send_message(PeerLane{device, shard == kRootShard}, {}, request);
   }
 
  private:
@@ -111,7 +133,7 @@ class PollingServer final : public PipeServer {
   }
 
   // The inbox goes first, which keeps each stream's records in order.
-  void send_message(std::optional<DeviceId> peer, const shard::ReplyAddress& address, Bytes bytes) {
+  void send_message(std::optional<PeerLane> peer, const shard::ReplyAddress& address, Bytes bytes) {
     if (current_server == this) {
       queue_inbox_messages();
       return queue_message(peer, address, bytes);
@@ -130,7 +152,7 @@ class PollingServer final : public PipeServer {
     for (const auto& [peer, address, bytes] : messages) queue_message(peer, address, bytes);
   }
 
-  void queue_message(std::optional<DeviceId> peer, const shard::ReplyAddress& address,
+  void queue_message(std::optional<PeerLane> peer, const shard::ReplyAddress& address,
                      Bytes bytes) {
     Connection* const connection = peer ? connect_peer(*peer) : find_connection(address.connection);
     if (connection == nullptr || drops_outgoing_.load() ||
@@ -139,7 +161,7 @@ class PollingServer final : public PipeServer {
     }
     connection->pipe.queue_message(address.tag, bytes);
     mark_used(*connection);
-    if (std::ranges::count(unsent_, connection) == 0) unsent_.push_back(connection);
+    if (!std::exchange(connection->is_unsent, true)) unsent_.push_back(connection);
   }
 
   Connection* find_connection(std::uint64_t id) {
@@ -154,28 +176,34 @@ class PollingServer final : public PipeServer {
     return (connections_[id] = std::move(connection)).get();
   }
 
-  Connection* connect_peer(DeviceId device) {
-    auto& [connection, next_attempt_time] = peers_.at(to_integer(device));
+  std::pair<Connection*, TimePoint>& get_peer_state(PeerLane peer) {
+    return peers_.at(to_integer(peer.device))[peer.is_root ? 1 : 0];
+  }
+
+  Connection* connect_peer(PeerLane peer) {
+    auto& [connection, next_attempt_time] = get_peer_state(peer);
     if (connection != nullptr || now_ < next_attempt_time) return connection;
     next_attempt_time = now_ + kReconnectInterval;
     connection = add_connection(
-        std::make_unique<Connection>(files_.get_socket_path(device), Pipe::kMaxRingBytes));
-    if (connection != nullptr) connection->peer = device;
+        std::make_unique<Connection>(files_.get_socket_path(peer.device),
+                                     peer.is_root ? kRootPeerRingBytes : Pipe::kMaxRingBytes));
+    if (connection != nullptr) connection->peer = peer;
     return connection;
   }
 
-  // The caller removes it from `polled_`.
+  // The caller removes it from the polled connections.
   void remove_connection(Connection& connection) {
-    if (connection.peer) peers_[to_integer(*connection.peer)].first = nullptr;
+    if (connection.peer) get_peer_state(*connection.peer).first = nullptr;
     std::erase(unsent_, &connection);
     connections_.erase(std::uint64_t{connection.id});
   }
 
   void mark_used(Connection& connection) {
     connection.last_use_time = now_;
+    connection.is_drained = false;
     if (std::exchange(connection.is_polled, true)) return;
     connection.pipe.start_polling();
-    polled_.push_back(&connection);
+    (connection.is_bulk() ? polled_bulk_ : polled_urgent_).push_back(&connection);
   }
 
   [[nodiscard]] static bool can_receive(const Connection& connection) {
@@ -183,12 +211,14 @@ class PollingServer final : public PipeServer {
   }
 
   void stop_polling_unused_since(TimePoint time) {
-    std::erase_if(polled_, [&](Connection* connection) {
-      if (connection->last_use_time > time) return false;
+    const auto try_stop_polling = [&](Connection* connection) {
+      if (connection->last_use_time > time || !connection->is_drained) return false;
       connection->is_polled = !connection->pipe.stop_polling(can_receive(*connection));
       if (connection->is_polled) connection->pipe.start_polling();
       return !connection->is_polled;
-    });
+    };
+    std::erase_if(polled_urgent_, try_stop_polling);
+    std::erase_if(polled_bulk_, try_stop_polling);
   }
 
   // After a failure, such as for lack of descriptors, the next connection tries again.
@@ -201,11 +231,13 @@ class PollingServer final : public PipeServer {
   }
 
   void handle_socket_events(int timeout_ms) {
-    std::array<epoll_event, 64> events;
-    const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+    // Otherwise a lease's event could queue behind those of bulk connections.
+    events_.resize(std::max(events_.size(), connections_.size() + 2));
+    const int count =
+        ::epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), timeout_ms);
     now_ = std::chrono::steady_clock::now();
     next_socket_check_time_ = now_ + kSocketCheckInterval;
-    for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    for (const epoll_event& event : std::span(events_).first(std::max(count, 0))) {
       if (event.data.u64 == kListenerId) accept_connections();
       if (Connection* const connection = find_connection(event.data.u64)) {
         connection->pipe.handle_socket_event();
@@ -215,36 +247,30 @@ class PollingServer final : public PipeServer {
     queue_inbox_messages();
     send_queued_messages();
     if (!must_close_all_.load() || !must_close_all_.exchange(false)) return;
-    polled_.clear();
+    polled_urgent_.clear();
+    polled_bulk_.clear();
     while (!connections_.empty()) remove_connection(*connections_.begin()->second);
   }
 
   void send_queued_messages() {
-    for (Connection* const connection : unsent_) connection->pipe.send_queued();
+    for (Connection* const connection : unsent_) {
+      connection->pipe.send_queued();
+      connection->is_unsent = false;
+    }
     unsent_.clear();
   }
 
   void sleep_until_event() {
     stop_polling_unused_since(now_);
-    handle_socket_events(polled_.empty() ? -1 : 0);
+    handle_socket_events(polled_urgent_.empty() && polled_bulk_.empty() ? -1 : 0);
   }
 
   // Returns whether it has received a message. Further ones may then be in private memory.
   bool run_round() {
     now_ = std::chrono::steady_clock::now();
     if (now_ >= next_socket_check_time_) handle_socket_events(0);
-    bool has_received = false;
-    for (std::size_t index = 0; index < polled_.size(); ++index) {
-      Connection& connection = *polled_[index];
-      has_received |= serve_connection(connection);
-      if (!connection.pipe.has_failed()) continue;
-      const Incarnation issuer = connection.lease_issuer;
-      polled_.erase(polled_.begin() + static_cast<std::ptrdiff_t>(index--));
-      remove_connection(connection);
-      if (issuer != Incarnation::none && !drops_incoming_.load())
-        shards_.load()->detach_port(issuer);
-      send_queued_messages();
-    }
+    const bool has_urgent_message = serve_connections(polled_urgent_, SIZE_MAX);
+    const bool has_received = serve_connections(polled_bulk_, kMaxBulkBytes) || has_urgent_message;
     if (now_ >= next_idle_check_time_) {
       stop_polling_unused_since(now_ - kMaxIdleDuration);
       next_idle_check_time_ = now_ + kMaxIdleDuration / 4;
@@ -252,7 +278,29 @@ class PollingServer final : public PipeServer {
     return has_received;
   }
 
-  bool serve_connection(Connection& connection) {
+  // Serves `polled` in rotation, each at most once, until `max_bytes` are served. Returns whether
+  // any had a message.
+  bool serve_connections(std::deque<Connection*>& polled, std::size_t max_bytes) {
+    std::size_t served_bytes = 0;
+    for (std::size_t count = polled.size(); count > 0 && served_bytes < max_bytes; --count) {
+      Connection& connection = *polled.front();
+      polled.pop_front();
+      served_bytes += serve_connection(connection);
+      if (!connection.pipe.has_failed()) {
+        (connection.is_bulk() ? polled_bulk_ : polled_urgent_).push_back(&connection);
+        continue;
+      }
+      const Incarnation issuer = connection.lease_issuer;
+      remove_connection(connection);
+      if (issuer != Incarnation::none && !drops_incoming_.load())
+        shards_.load()->detach_port(issuer);
+      send_queued_messages();
+    }
+    return served_bytes != 0;
+  }
+
+  // Returns the size of the requests and responses, or 0 if there was none.
+  std::size_t serve_connection(Connection& connection) {
     connection.pipe.send_queued();
     std::size_t served_bytes = 0;
     while (served_bytes < kMaxServedBytes && can_receive(connection)) {
@@ -261,10 +309,11 @@ class PollingServer final : public PipeServer {
       served_bytes += 1 + message->bytes.size();
       if (!drops_incoming_.load()) served_bytes += handle_message(connection, *message);
     }
-    if (served_bytes == 0) return false;
+    connection.is_drained = served_bytes == 0;
+    if (connection.is_drained) return 0;
     connection.last_use_time = now_;
     send_queued_messages();
-    return true;
+    return std::max(served_bytes, kMinRequestBytes);
   }
 
   // Returns the size of the immediate response.
@@ -311,11 +360,14 @@ class PollingServer final : public PipeServer {
   // The rest belongs to `thread_`.
   boost::unordered_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t last_id_ = kConnectionBit;
-  std::vector<Connection*> polled_;
+  // Each round serves all urgent connections, and then the bulk ones in rotation.
+  std::deque<Connection*> polled_urgent_;
+  std::deque<Connection*> polled_bulk_;
+  std::vector<epoll_event> events_;
   // Those with messages that are queued, but not published.
   std::vector<Connection*> unsent_;
-  // By device: its connection or null, and the time of the next attempt to connect.
-  std::array<std::pair<Connection*, TimePoint>, kMaxDeviceCount> peers_{};
+  // By PeerLane: its connection or null, and the time of the next attempt to connect.
+  std::array<std::array<std::pair<Connection*, TimePoint>, 2>, kMaxDeviceCount> peers_{};
   tcp::ScratchBuffer buffer_;
   TimePoint now_;
   TimePoint spin_end_time_;

@@ -18,6 +18,9 @@ constexpr Duration kMinRetryDelay = 500us;
 // of an isolated device.
 constexpr std::uint64_t kNodesPerDelayFactor = 128;
 constexpr std::uint64_t kMaxDelayFactor = 4;
+// In a large rack, a late response usually means that the device is overloaded, and polls would add
+// to that. So without a refusal, the first poll waits this long for each delay factor above 1.
+constexpr Duration kFirstPollDelay = 50ms;
 constexpr Duration kProbeInterval = 500ms;
 constexpr std::size_t kReservedSlotCount = 1024;
 
@@ -68,7 +71,9 @@ class ShardClient::Exchange {
       RACKPOOL_ASSIGN(waiting_request, finish_attempts());
       if (waiting_request == nullptr) return wait_for_injected_delay(timeouts.silence);
 
-      RACKPOOL_TRY(poll_for_map());
+      if (needs_retry_ || polls_ ||
+          waited.get_duration() >= (client_.delay_factor_ - 1) * kFirstPollDelay)
+        RACKPOOL_TRY(poll_for_map());
       if (needs_retry_ && client_.maps_->get_version() == map_->version) {
         sleep_for(retry_delay);
         retry_delay = std::min(2 * retry_delay, client_.delay_factor_ * kWaitSlice);

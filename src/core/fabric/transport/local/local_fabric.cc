@@ -10,6 +10,7 @@
 #include "core/fabric/shard/sharded_fabric.h"
 #include "core/fabric/transport/local/pipe.h"
 #include "core/fabric/transport/local/replica_mapper.h"
+#include "core/fabric/transport/tcp/pacer.h"
 
 namespace rackpool::local {
 namespace {
@@ -20,6 +21,10 @@ using shard::Call;
 // By Lane.
 constexpr std::array<std::size_t, 3> kRingBytes{Pipe::kMinRingBytes, 32 << 10, 256 << 10};
 constexpr int kPollsPerClockRead = 16;
+// After this many consecutive waits of over kMinSlowWait, no thread spins. The devices or the
+// machine are then overloaded, and a thread of real-time priority would spin above the device.
+constexpr int kMaxSlowWaitCount = 4;
+constexpr Duration kMinSlowWait = 1ms;
 
 // It belongs to one thread while it has pending calls, so no call waits for another thread.
 struct Connection {
@@ -32,9 +37,15 @@ struct Connection {
   std::vector<Call*> calls;
   std::uint64_t first_tag = 0;
   std::size_t pending_count = 0;
+  // 0 while it is idle. Guarded by the channel's mutex.
+  std::uint64_t thread_id = 0;
 };
 
 using ConnectionList = boost::container::small_vector<Connection*, 16>;
+
+std::size_t get_list_index(DeviceId device, shard::Lane lane) {
+  return kRingBytes.size() * to_integer(device) + to_integer(lane);
+}
 
 Connection* get_connection(const Call& call) {
   return std::bit_cast<Connection*>(call.transport_word);
@@ -42,14 +53,13 @@ Connection* get_connection(const Call& call) {
 
 class PipeChannel final : public shard::Channel {
  public:
-  PipeChannel(DeviceFiles files, Duration spin_duration)
-      : files_(std::move(files)), spin_duration_(spin_duration) {}
+  PipeChannel(DeviceFiles files, std::uint32_t device_count, Duration spin_duration)
+      : files_(std::move(files)), device_count_(device_count), spin_duration_(spin_duration) {}
 
   void start(std::span<Call* const> calls) override {
     ConnectionList connections;
     for (Call* const call : calls) {
-      const std::size_t list_index =
-          kRingBytes.size() * to_integer(call->device) + to_integer(call->lane);
+      const std::size_t list_index = get_list_index(call->device, call->lane);
       const auto found = std::ranges::find(connections, list_index, &Connection::list_index);
       Connection& connection =
           found != connections.end() ? **found : *connections.emplace_back(&acquire(list_index));
@@ -71,18 +81,23 @@ class PipeChannel final : public shard::Channel {
     }
     Runtime& runtime = get_system_runtime();
     // A lease thread has real-time priority.
-    const Duration poll_duration = is_lease_thread() ? 0us : std::min(spin_duration_, timeout);
+    const Duration poll_duration = is_lease_thread() || slow_wait_count_.load() >= kMaxSlowWaitCount
+                                       ? 0us
+                                       : std::min(spin_duration_, timeout);
     const TimePoint start_time = runtime.get_time();
-    for (Duration elapsed{}; poll_connections(connections);
-         elapsed = runtime.get_time() - start_time) {
+    Duration elapsed{};
+    for (; poll_connections(connections); elapsed = runtime.get_time() - start_time) {
       if (elapsed >= poll_duration) {
         sleep_until_event(connections, std::max(timeout - elapsed, Duration::zero()));
-        if (elapsed >= timeout) return void(poll_connections(connections));
+        if (elapsed < timeout) continue;
+        poll_connections(connections);
+        break;
       } else {
         for (int count = 0; count < kPollsPerClockRead && poll_connections(connections); ++count)
           __builtin_ia32_pause();
       }
     }
+    if (timeout > Duration::zero()) record_wait(elapsed);
   }
 
   void cancel(std::span<Call* const> calls) override {
@@ -103,10 +118,24 @@ class PipeChannel final : public shard::Channel {
   }
 
   void register_thread() override { GuardedRegion::register_thread(); }
-  // A renewal is also a record and its acknowledgement between the root's members.
-  [[nodiscard]] Duration get_renewal_cost() const override { return 200us; }
+  // A new pipe needs the locks of the address space and of malloc, which a starved thread may hold.
+  // A lease thread would first need one when it polls for the map, which is under overload.
+  void reserve_lease_channel() override {
+    for (std::uint32_t device = 0; device < device_count_; ++device)
+      release(acquire(get_list_index(DeviceId{device}, shard::Lane::lease)));
+  }
+  // Only renewals slow down under overload. Pausing calls too halved the throughput; see
+  // journal/decisions/leases-on-overloaded-devices.md.
+  [[nodiscard]] Duration get_renewal_cost() const override { return pacer_.get_renewal_cost(); }
 
  private:
+  void record_wait(Duration duration) {
+    if (is_lease_thread()) return pacer_.record_delay(duration);
+    const int count = slow_wait_count_.load();
+    const int next_count = duration < kMinSlowWait ? 0 : std::min(count + 1, kMaxSlowWaitCount);
+    if (next_count != count) slow_wait_count_.store(next_count);
+  }
+
   [[nodiscard]] bool has_ended(const Connection& connection) const {
     return connection.pipe.has_failed() || is_closed_.load();
   }
@@ -152,12 +181,21 @@ class PipeChannel final : public shard::Channel {
     if (std::vector<Connection*>& list = idle_lists_[list_index]; !list.empty()) {
       Connection& connection = *list.back();
       list.pop_back();
+      connection.thread_id = get_thread_id();
       return connection;
+    }
+    // A poll for the map shares the pipe of the thread's pending renewal.
+    if (is_lease_thread()) {
+      for (Connection& connection : connections_) {
+        if (connection.list_index == list_index && connection.thread_id == get_thread_id())
+          return connection;
+      }
     }
     lock.unlock();
     const DeviceId device{static_cast<std::uint32_t>(list_index / kRingBytes.size())};
     std::list<Connection> node;
     Connection& connection = node.emplace_back(files_.get_socket_path(device), list_index);
+    connection.thread_id = get_thread_id();
     lock.lock();
     connections_.splice(connections_.end(), node);
     return connection;
@@ -173,6 +211,7 @@ class PipeChannel final : public shard::Channel {
     // It is destroyed after the mutex is released.
     std::list<Connection> node;
     const std::scoped_lock lock(mutex_);
+    connection.thread_id = 0;
     if (!has_ended(connection)) return idle_lists_[connection.list_index].push_back(&connection);
     node.splice(node.end(), connections_, std::ranges::find_if(connections_, [&](auto& other) {
                   return &other == &connection;
@@ -180,7 +219,10 @@ class PipeChannel final : public shard::Channel {
   }
 
   const DeviceFiles files_;
+  const std::uint32_t device_count_;
   const Duration spin_duration_;
+  Pacer pacer_{get_system_runtime(), 1};
+  std::atomic<int> slow_wait_count_{0};
   std::atomic<bool> is_closed_{false};
   Mutex mutex_;
   std::list<Connection> connections_;
@@ -194,8 +236,8 @@ Result<std::shared_ptr<Fabric>> open_device_fabric(const DeviceFiles& files,
                                                    std::uint32_t device_count) {
   return shard::open_sharded_fabric(
       get_system_runtime(),
-      [files, spin_duration = get_spin_duration(device_count)](std::uint64_t) {
-        return std::make_unique<PipeChannel>(files, spin_duration);
+      [files, device_count, spin_duration = get_spin_duration(device_count)](std::uint64_t) {
+        return std::make_unique<PipeChannel>(files, device_count, spin_duration);
       },
       device_count, 5s, [&](const ShardMap& map) { return create_replica_mapper(files, map); });
 }
