@@ -144,6 +144,21 @@ TEST(ReadTraceTest, OverlappingStartsDiscardTheTraceAfterThreeDistinctUnusedSamp
   EXPECT_THAT(current.replayed_ranges, IsEmpty());
 }
 
+TEST(ReadTraceTest, SlowStartsThatReadTheirSamplesLateKeepTheTrace) {
+  const ReadTrace replayed = run_start({}, {make_blocks(0, 6100)});
+  ReadTrace current = replayed;
+  for (const std::uint32_t time_s : {2000, 2001, 2002}) {
+    const StartObservation start{.missed_ranges = {{{0, 0, 500}}},
+                                 .was_layer_cold = {true},
+                                 .time_s = time_s,
+                                 .late_ranges = {{0, 500, 9000}}};
+    current = update_trace(current, start).value_or(current);
+    current = remove_unused_sample(current, replayed, start).value_or(current);
+  }
+  EXPECT_EQ(current.replayed_ranges, replayed.replayed_ranges);
+  EXPECT_THAT(current.candidate_ranges, IsEmpty());
+}
+
 TEST(ReadTraceTest, HoldsEveryContainerOfAPod) {
   const std::vector pod{make_blocks(0, 300), make_blocks(1000, 2000), make_blocks(5000, 100)};
   const ReadTrace trace = run_start({}, pod);

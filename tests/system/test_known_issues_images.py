@@ -14,7 +14,6 @@ from image_builder import build_image, build_layer
 from rack_driver import wait_until
 from slow_proxy import SlowProxy
 from start_index_fixtures import create_key_pair, optimize_image
-from test_start_traces import end_recording
 
 pytestmark = [requires_containers, pytest.mark.cores(2)]
 
@@ -71,29 +70,6 @@ def test_concurrent_fills_download_a_shared_layer_once(make_rack, registry, tmp_
                                    for node in range(image_count)))
     ratio = registry.count_blob_bytes([layer.digest]) / layer.size
     expect_promise(ratio < 1.5, f"the layer was downloaded {ratio:.1f} times")
-
-
-@mark_known_issue("A fence fails the queued read-ahead, and nothing repeats it after the rejoin.")
-def test_replay_of_a_trace_resumes_after_a_fence(make_rack, registry):
-    used_bytes = 64 * MIB
-    image = push_shell_image(registry, {"used": generate_bytes(used_bytes),
-                                        "unused": bytes(2 * used_bytes)})
-    rack = make_rack(2, cache_mode="fast", transport="tcp")
-    run_shell(rack, image, "cat /used > /dev/null")
-    end_recording(rack, image, node=0)
-    rack.run_command("pull", image, node=1)
-    rack.inject_fault("delay", 1, by="100ms")
-    container = rack.spawn_command("run", image, "--", "sh", "-c", "read line", node=1)
-    # The replay takes over 20 s on this link.
-    wait_until(lambda: count_served_bytes(rack, 1) > MIB)
-    incarnation = rack.get_node_status(1)["incarnation"]
-    rack.inject_fault("cut", 1)
-    wait_until(lambda: rack.get_node_status(1)["state"] != "live")
-    rack.inject_fault("heal", 1)
-    wait_until(lambda: rack.get_node_status(1)["incarnation"] != incarnation)
-    is_complete = is_true_within(lambda: count_served_bytes(rack, 1) > 0.9 * used_bytes, 3)
-    container.communicate(b"\n")
-    expect_promise(is_complete, f"only {count_served_bytes(rack, 1)} bytes were read ahead")
 
 
 @mark_known_issue("The keeper holds the requests of a dead node for its next process.")

@@ -4,7 +4,6 @@
 #include "core/base/errors.h"
 #include "core/node/bulk_call.h"
 #include "core/page_cache/page_batch.h"
-#include "core/page_cache/pool_properties.h"
 
 namespace rackpool::page_cache {
 namespace {
@@ -22,11 +21,12 @@ std::span<Lookup> take_section_lookups(std::span<Lookup> lookups, std::size_t by
 
 }  // namespace
 
-Result<std::size_t> read_pages_in_bulk(Session& session, std::span<Lookup> lookups) {
+Result<std::size_t> read_pages_in_bulk(Session& session, std::span<Lookup> lookups,
+                                       PageAccess access) {
   while (!lookups.empty()) {
     BulkCall call(session);
     const std::span batch = take_section_lookups(lookups, get_section_byte_budget(session));
-    RACKPOOL_TRY(look_up_large_batch(session, batch, PageAccess::read));
+    RACKPOOL_TRY(look_up_large_batch(session, batch, access));
     std::size_t found_bytes = 0;
     for (const Lookup& lookup : batch) found_bytes += lookup.result ? lookup.output.size() : 0;
     call.record_transfer(found_bytes);

@@ -6,12 +6,17 @@
 
 namespace rackpool::page_cache {
 
-inline constexpr std::size_t kMaxLargeBatchSize = 128;
+inline constexpr std::size_t kMaxLargeBatchSize = 512;
 
 // As look_up_pages, for up to kMaxLargeBatchSize `lookups`. They share one read section, so the
 // caller bounds the bytes of their outputs.
 [[nodiscard]] Status look_up_large_batch(Session& session, std::span<Lookup> lookups,
                                          PageAccess access);
+
+// The same for any number of `lookups` on a network link. It takes one read section for each
+// SectionByteBudget of outputs, and returns the adapted budget.
+[[nodiscard]] Result<std::size_t> read_pages_in_bulk(Session& session, std::span<Lookup> lookups,
+                                                     PageAccess access = PageAccess::read);
 
 // As the public `insert_page`, for any number of `writes`, which share their round trips. After an
 // error, some of them may have been stored. `on_progress` is as in PageWriteOptions.

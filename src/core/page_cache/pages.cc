@@ -1,6 +1,6 @@
 // The single-page operations.
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "core/base/errors.h"
 #include "core/node/access.h"
@@ -29,9 +29,9 @@ Status look_up_large_batch(Session& session, std::span<Lookup> lookups, PageAcce
   if (state.is_inherited()) return detail::fail_inherited_requests(lookups);
   Member& member = state.get_member();
   const LoadMonitor::Transfer transfer(member.load_monitor);
-  boost::container::static_vector<FoundObject, kMaxLargeBatchSize> found(lookups.size());
+  boost::container::small_vector<FoundObject, kMaxPageBatchSize> found(lookups.size());
   RACKPOOL_TRY(state.look_up(ObjectKind::page, lookups, {found.data(), found.size()}));
-  boost::container::static_vector<SegmentId, kMaxLargeBatchSize> hit_segments;
+  boost::container::small_vector<SegmentId, kMaxPageBatchSize> hit_segments;
   for (std::size_t index = 0; index < lookups.size(); ++index) {
     Lookup& lookup = lookups[index];
     if (lookup.result) {

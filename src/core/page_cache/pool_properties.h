@@ -21,8 +21,4 @@ struct PoolProperties {
 // It stops at the first shorter one, and returns false for a mapped pool or a fenced node.
 [[nodiscard]] bool is_link_congested(Session& session, Duration min_round_trip);
 
-// As look_up_large_batch with PageAccess::read, for any number of `lookups` on a network link. It
-// takes one read section for each SectionByteBudget of outputs, and returns the adapted budget.
-[[nodiscard]] Result<std::size_t> read_pages_in_bulk(Session& session, std::span<Lookup> lookups);
-
 }  // namespace rackpool::page_cache

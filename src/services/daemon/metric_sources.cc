@@ -181,6 +181,9 @@ void write_mount_counters(const mount::MountCounters& counters, MetricWriter& wr
                      counters.deferred_read_count);
   writer.add_counter("mount_replayed_bytes_total", "Bytes that first starts read from a trace.",
                      counters.replayed_bytes);
+  writer.add_counter("mount_prefetch_failures_total",
+                     "Failures of the read-ahead process, each of which dropped its ranges.",
+                     counters.prefetch_failure_count);
   writer.add_counter("mount_stored_traces_total", "Traces that this node has recorded or updated.",
                      counters.stored_trace_count);
   writer.add_counter("mount_read_failures_total", "Reads that failed with EIO.",

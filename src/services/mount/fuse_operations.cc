@@ -189,12 +189,18 @@ const LayerUser& select_user(FileSystem& file_system, const LayerRead& read) {
   return user != nullptr ? *user : read.layer->users.back();
 }
 
-void handle_absent_pages(FileSystem& file_system, LayerRead& read) {
-  // A prediction fetches nothing. The kernel repeats the request if a program needs the page.
-  if (file_system.prefetcher.is_read_ahead(read.thread_id)) {
-    ::fuse_reply_err(read.request, EIO);
-    return;
-  }
+// No prediction waits for a registry or a rejoin. The kernel repeats the request if a program needs
+// the page.
+void fail_read_ahead(FileSystem& file_system, const LayerRead& read, bool is_pool_unreachable) {
+  ::fuse_reply_err(read.request, EIO);
+  file_system.read_ahead_recovery.record_failure(
+      {read.layer->number, static_cast<std::uint32_t>(read.offset / kBlockBytes),
+       static_cast<std::uint32_t>(image::erofs::count_blocks(read.size)), is_pool_unreachable});
+}
+
+void handle_absent_pages(FileSystem& file_system, LayerRead& read, bool is_pool_unreachable) {
+  if (file_system.prefetcher.is_read_ahead(read.thread_id))
+    return fail_read_ahead(file_system, read, is_pool_unreachable);
   ++file_system.deferred_read_count;
   const LayerUser* const user = &select_user(file_system, read);
   file_system.channel->defer_request(read.hold_request(), {user->tree->tenant, read.layer->number},
@@ -229,6 +235,10 @@ void observe_miss(FileSystem& file_system, const LayerRead& read) {
   const std::uint32_t first_block = read.offset / kBlockBytes;
   const std::optional<image::FileRecord> file = read.layer->get_tree().find_file(first_block);
   if (!file || file_system.prefetcher.is_read_ahead(read.thread_id)) return;
+  if (file_system.read_ahead_recovery.has_absent_ranges()) {
+    file_system.read_ahead_recovery.record_miss(select_user(file_system, read).tree->number,
+                                                read.layer->number, first_block);
+  }
   const LayerUser& any_user = read.layer->users.front();
   std::vector<BlockRange> ranges;
   if (first_block == file->first_block) ranges = choose_read_ahead(*read.layer, *file);
@@ -266,7 +276,8 @@ void answer_reads(std::span<LayerRead> reads) {
   // A read that cannot be deferred uses the reply buffer, so the misses follow all other replies.
   for (std::size_t index = 0; index < reads.size(); ++index) {
     LayerRead& read = reads[index];
-    if (!cached_reads[index].is_complete) handle_absent_pages(file_system, read);
+    if (!cached_reads[index].is_complete)
+      handle_absent_pages(file_system, read, cached_reads[index].is_pool_unreachable);
     observe_miss(file_system, read);
   }
 }
@@ -274,12 +285,12 @@ void answer_reads(std::span<LayerRead> reads) {
 // `read` is held.
 void queue_read_ahead(FileSystem& file_system, const LayerRead& read) {
   const LayerUser& user = read.layer->get_any_user();
-  file_system.read_ahead_queue.submit_read({&user.tree->chain, user.layer_index, read.offset,
-                                            read.size,
-                                            [read](const image::Chain::CachedRead& cached) {
-                                              if (!read.reply_from_pool(cached))
-                                                ::fuse_reply_err(read.request, EIO);
-                                            }});
+  file_system.read_ahead_queue.submit_read(
+      {&user.tree->chain, user.layer_index, read.offset, read.size,
+       [&file_system, read](const image::Chain::CachedRead& cached) {
+         if (!read.reply_from_pool(cached))
+           fail_read_ahead(file_system, read, cached.is_pool_unreachable);
+       }});
 }
 
 // The reads that this worker holds while it takes the further requests that are waiting.

@@ -7,6 +7,7 @@
 #include "core/base/duration_histogram.h"
 #include "services/mount/fuse/fuse_channel.h"
 #include "services/mount/prefetch/read_ahead_queue.h"
+#include "services/mount/prefetch/read_ahead_recovery.h"
 #include "services/mount/prefetch/start_tracer.h"
 
 namespace rackpool::mount {
@@ -17,6 +18,7 @@ struct FileSystem {
   StartTracer tracer{prefetcher};
   ServedLayers layers;
   ContainerRootCache container_roots;
+  ReadAheadRecovery read_ahead_recovery{prefetcher, layers};
   ReadAheadQueue read_ahead_queue{image::Chain::read_cached_bulk};
   FuseChannel* channel = nullptr;
 

@@ -251,6 +251,7 @@ MountCounters MountServer::get_counters() const {
           .deferred_read_count = file_system.deferred_read_count,
           .failed_read_count = file_system.failed_read_count,
           .replayed_bytes = file_system.tracer.get_replayed_bytes(),
+          .prefetch_failure_count = file_system.prefetcher.get_failure_count(),
           .stored_trace_count = file_system.tracer.get_stored_trace_count(),
           .read_durations = file_system.read_durations.get_counts()};
 }

@@ -70,6 +70,7 @@ struct MountCounters {
   std::uint64_t deferred_read_count = 0;
   std::uint64_t failed_read_count = 0;
   std::uint64_t replayed_bytes = 0;
+  std::uint64_t prefetch_failure_count = 0;
   std::uint64_t stored_trace_count = 0;
   // Of the reads that the kernel's cache could not serve, from their arrival to their reply.
   DurationCounts read_durations;

@@ -145,6 +145,7 @@ void MountServer::State::run_maintenance(const std::stop_token& stop_token) {
       mounter.get_host_layers().renew_expected_overlays();
       limit_idle_trees();
     }
+    file_system.prefetcher.check_process();
     maintain_trees();
     for (bool has_removed = true; has_removed; std::this_thread::yield()) {
       const std::scoped_lock lock(mutex);

@@ -57,6 +57,8 @@ class ServedLayers {
   // `retry_timeout` is StoreOptions::retry_timeout.
   explicit ServedLayers(Duration retry_timeout = {}) : retry_timeout_(retry_timeout) {}
 
+  [[nodiscard]] Duration get_retry_timeout() const { return retry_timeout_; }
+
   void add_tree(const std::shared_ptr<const Tree>& tree);
   // The layers that no other tree uses are then no longer served.
   void remove_tree(const Tree& tree);

@@ -50,14 +50,16 @@ off_t count_cached_bytes(const FileDescriptor& file, off_t offset, off_t size) {
   return page_counts[0] * kBlockBytes;
 }
 
+FileDescriptor open_file(const FileDescriptor& roots, const PrefetchRange& range) {
+  const open_how how{.flags = O_RDONLY, .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
+  return FileDescriptor(::syscall(SYS_openat2, roots.get(), range.path.c_str(), &how, sizeof how));
+}
+
 class OpenRange {
  public:
   // The range is empty if its file cannot be opened.
   OpenRange(const FileDescriptor& roots, const PrefetchRange& range, bool is_requested_whole)
-      : offset_(off_t{range.first_block} * kBlockBytes) {
-    const open_how how{.flags = O_RDONLY, .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
-    file_ =
-        FileDescriptor(::syscall(SYS_openat2, roots.get(), range.path.c_str(), &how, sizeof how));
+      : file_(open_file(roots, range)), offset_(off_t{range.first_block} * kBlockBytes) {
     const off_t file_size = ::lseek(file_.get(), 0, SEEK_END);
     end_ = std::min(file_size, offset_ + off_t{range.block_count} * kBlockBytes);
     ends_with_file_ = end_ == file_size;
@@ -130,11 +132,16 @@ class TreeQueues {
 
   void add_message(const std::string& message) {
     std::istringstream input(message);
-    const std::scoped_lock lock(mutex_);
     std::uint64_t tree_number = 0;
     for (PrefetchRange range;
          std::getline(input >> tree_number >> range.first_block >> range.block_count >> std::ws,
                       range.path, '\0');) {
+      if (tree_number == kDiscardTreeNumber) {
+        ::posix_fadvise(open_file(roots_, range).get(), off_t{range.first_block} * kBlockBytes,
+                        off_t{range.block_count} * kBlockBytes, POSIX_FADV_DONTNEED);
+        continue;
+      }
+      const std::scoped_lock lock(mutex_);
       const auto entry = queues_.try_emplace(tree_number).first;
       if (range.block_count == 0) {
         entry->second.reply_token = range.first_block;

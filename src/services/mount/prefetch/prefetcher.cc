@@ -1,6 +1,8 @@
 #include "services/mount/prefetch/prefetcher.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
@@ -21,6 +23,8 @@ constexpr std::uint32_t kMaxRangeBlockCount = 1024;
 // Holds the longest trace.
 constexpr int kSocketBufferBytes = 4 << 20;
 constexpr auto kStopPollInterval = std::chrono::milliseconds(100);
+// Each miss of a container can start a process that fails.
+constexpr auto kMinLogInterval = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -28,18 +32,28 @@ bool Prefetcher::is_available() const {
   return ::access((directory_ / kLoopMarkerName).c_str(), F_OK) != 0;
 }
 
-void Prefetcher::prefetch_ranges(std::uint64_t tree_number, std::span<const PrefetchRange> ranges) {
-  if (ranges.empty() || !is_available()) return;
+bool Prefetcher::prefetch_ranges(std::uint64_t tree_number, std::span<const PrefetchRange> ranges) {
+  if (ranges.empty() || !is_available()) return false;
   std::string batch;
   for (const PrefetchRange& range : ranges) {
     for (std::uint32_t offset = 0; offset < range.block_count; offset += kMaxRangeBlockCount) {
       const std::uint32_t part_count = std::min(range.block_count - offset, kMaxRangeBlockCount);
       batch += concatenate(tree_number, ' ', range.first_block + offset, ' ', part_count, ' ',
                            range.path, '\0');
-      if (batch.size() >= kMaxPrefetchMessageBytes / 2) send_batch(std::exchange(batch, {}));
+      if (batch.size() >= kMaxPrefetchMessageBytes / 2 && !send_batch(std::exchange(batch, {})))
+        return false;
     }
   }
-  if (!batch.empty()) send_batch(batch);
+  return batch.empty() || send_batch(batch);
+}
+
+void Prefetcher::discard_ranges(std::span<const PrefetchRange> ranges) {
+  prefetch_ranges(kDiscardTreeNumber, ranges);
+}
+
+void Prefetcher::check_process() {
+  const std::scoped_lock lock(mutex_);
+  reap_process();
 }
 
 void Prefetcher::wait_for_ranges(std::uint64_t tree_number, const std::stop_token& stop_token) {
@@ -64,21 +78,50 @@ bool Prefetcher::is_read_ahead(pid_t thread_id) const {
   return group_id < 0 ? errno == ESRCH : group_id != 0 && group_id == pid_;
 }
 
-void Prefetcher::send_batch(std::string_view batch) {
+bool Prefetcher::send_batch(std::string_view batch) {
   const std::scoped_lock lock(mutex_);
-  if (pid_ == 0 || ::waitpid(pid_, nullptr, WNOHANG) != 0) {
-    std::array<int, 2> ends{};
-    if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) return;
-    socket_ = FileDescriptor(ends[0]);
-    const FileDescriptor child_end(ends[1]);
-    ::setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUFFORCE, &kSocketBufferBytes, sizeof(int));
-    pid_ = spawn_process(
-               {program_, has_network_latency_ ? kPrefetchWholeRangesArgument : kPrefetchArgument,
-                directory_},
-               {.is_detached = true, .descriptors = {child_end.get()}})
-               .value_or(0);
-  }
-  ::send(socket_.get(), batch.data(), batch.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  reap_process();
+  Status status = pid_ == 0 ? start_process() : Status{};
+  if (status && ::send(socket_.get(), batch.data(), batch.size(), MSG_DONTWAIT | MSG_NOSIGNAL) < 0)
+    status = make_system_error("send ranges to the prefetch process");
+  if (!status) report_failure(status.error().describe());
+  return status.has_value();
+}
+
+Status Prefetcher::start_process() {
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    return make_system_error("create the socket of the prefetch process");
+  socket_ = FileDescriptor(ends[0]);
+  const FileDescriptor child_end(ends[1]);
+  ::setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUFFORCE, &kSocketBufferBytes, sizeof(int));
+  error_file_ = FileDescriptor(::memfd_create("rackpool-prefetch-error", MFD_CLOEXEC));
+  if (!error_file_) return make_system_error("create a memory file");
+  const char* const mode = has_network_latency_ ? kPrefetchWholeRangesArgument : kPrefetchArgument;
+  RACKPOOL_ASSIGN(pid, spawn_process({program_, mode, directory_},
+                                     {.is_detached = true,
+                                      .descriptors = {child_end.get(), error_file_.get()}}));
+  pid_ = pid;
+  return {};
+}
+
+void Prefetcher::reap_process() {
+  int status = 0;
+  if (pid_ == 0 || ::waitpid(pid_, &status, WNOHANG) == 0) return;
+  std::array<char, PATH_MAX> message{};
+  const bool has_message = ::pread(error_file_.get(), message.data(), message.size() - 1, 0) > 0;
+  report_failure(concatenate("the prefetch process ", pid_.exchange(0),
+                             WIFSIGNALED(status) ? " was killed by signal " : " exited with code ",
+                             WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status),
+                             has_message ? ": " : "", message.data()));
+}
+
+void Prefetcher::report_failure(std::string_view cause) {
+  ++failure_count_;
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (now < next_log_time_) return;
+  next_log_time_ = now + kMinLogInterval;
+  spdlog::warn("read-ahead was dropped, so starts are slower: {}", cause);
 }
 
 }  // namespace rackpool::mount

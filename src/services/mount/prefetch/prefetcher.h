@@ -11,6 +11,8 @@
 #include <stop_token>
 
 #include "core/base/file_descriptor.h"
+#include "core/base/runtime.h"
+#include "rackpool/result.h"
 
 namespace rackpool::mount {
 
@@ -36,8 +38,15 @@ class Prefetcher {
   // predicted pages from registries, and could record no start.
   [[nodiscard]] bool is_available() const;
   // Has `ranges` read in parallel, roughly in their order. It never blocks on the mount.
-  // Prefetching is optional, so a failure or a full queue only drops them.
-  void prefetch_ranges(std::uint64_t tree_number, std::span<const PrefetchRange> ranges);
+  // Prefetching is optional, so a failure or a full queue drops them, is reported, and returns
+  // false.
+  bool prefetch_ranges(std::uint64_t tree_number, std::span<const PrefetchRange> ranges);
+  // Has `ranges` removed from the kernel's cache, before those of any later call are read.
+  void discard_ranges(std::span<const PrefetchRange> ranges);
+  // Reports the process if it has ended. The next ranges start another.
+  void check_process();
+  // Of the failed starts and the unexpected ends of the process, and the dropped messages.
+  [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
   // Returns once the tree's ranges have been requested from the kernel or dropped, or after a
   // request on `stop_token`.
   void wait_for_ranges(std::uint64_t tree_number, const std::stop_token& stop_token);
@@ -46,7 +55,11 @@ class Prefetcher {
   [[nodiscard]] bool is_read_ahead(pid_t thread_id) const;
 
  private:
-  void send_batch(std::string_view batch);
+  [[nodiscard]] bool send_batch(std::string_view batch);
+  // These three require `mutex_`.
+  [[nodiscard]] Status start_process();
+  void reap_process();
+  void report_failure(std::string_view cause);
 
   const std::filesystem::path program_;
   const std::filesystem::path directory_;
@@ -59,6 +72,10 @@ class Prefetcher {
   std::atomic<pid_t> pid_ = 0;
   // The process ends when this closes.
   FileDescriptor socket_;
+  // A memory file, to which the process writes the error that ends it.
+  FileDescriptor error_file_;
+  std::atomic<std::uint64_t> failure_count_ = 0;
+  TimePoint next_log_time_;
 };
 
 }  // namespace rackpool::mount

@@ -262,7 +262,8 @@ std::optional<ReadTrace> remove_unused_sample(ReadTrace current, const ReadTrace
   // Another start has replaced the trace, or has already removed most of the same sample.
   if (sample_blocks.empty() || !is_substantial(sample_blocks.size(), withheld_blocks.size()))
     return std::nullopt;
-  const BlockSet unused_blocks = sample_blocks - collect_missed_blocks(start);
+  const BlockSet unused_blocks =
+      sample_blocks - collect_missed_blocks(start) - to_set(start.late_ranges);
   if (unused_blocks.empty() && current.unused_sample_count == 0) return std::nullopt;
   if (is_substantial(sample_blocks.size() - unused_blocks.size(), sample_blocks.size())) {
     current.unused_sample_count = 0;

@@ -51,6 +51,9 @@ struct StartObservation {
   std::uint32_t time_s = 0;
   // The size of the image's mounted layers.
   std::uint64_t image_block_count = 0;
+  // The misses that follow a container's recorded period. They add nothing to the trace, but show
+  // that a slow start has used its sample.
+  std::vector<BlockRange> late_ranges;
 };
 
 // Returns the ranges to replay. It depends only on `was_layer_cold` and `time_s` of `start`.

@@ -44,17 +44,23 @@ void store_paths(const Prefetcher& prefetcher, const Tree& tree, const ReadTrace
 
 }  // namespace
 
-void prefetch_blocks(Prefetcher& prefetcher, const Tree& tree, std::span<const BlockRange> ranges) {
+PrefetchRange make_prefetch_range(std::uint64_t layer_number, const image::LayerTree& layer,
+                                  const image::FileRecord& file, std::uint32_t first_block,
+                                  std::uint32_t block_count) {
+  return {std::to_string(layer_number) + layer.get_path(file), first_block - file.first_block,
+          block_count};
+}
+
+bool prefetch_blocks(Prefetcher& prefetcher, const Tree& tree, std::span<const BlockRange> ranges) {
   std::vector<PrefetchRange> file_ranges;
   for (const auto& [layer_index, first_block, block_count] : ranges) {
     const image::LayerTree& layer = tree.chain.get_tree().layers[layer_index];
     if (const std::optional<image::FileRecord> file = layer.find_file(first_block)) {
-      file_ranges.push_back(
-          {std::to_string(tree.layer_numbers[layer_index]) + layer.get_path(*file),
-           first_block - file->first_block, block_count});
+      file_ranges.push_back(make_prefetch_range(tree.layer_numbers[layer_index], layer, *file,
+                                                first_block, block_count));
     }
   }
-  prefetcher.prefetch_ranges(tree.number, file_ranges);
+  return prefetcher.prefetch_ranges(tree.number, file_ranges);
 }
 
 void StartTracer::begin_recording(std::shared_ptr<const Tree> tree,
@@ -88,8 +94,8 @@ void StartTracer::begin_recording(std::shared_ptr<const Tree> tree,
 void StartTracer::replay_whole_trace(const Tree& tree, const std::stop_token& stop_token) {
   const ReadTrace trace = decode_trace(tree.chain.load_trace().bytes, tree.chain.get_tree());
   for (const auto* ranges : {&trace.replayed_ranges, &trace.candidate_ranges}) {
-    prefetch_blocks(prefetcher_, tree, *ranges);
-    replayed_bytes_ += count_blocks(*ranges) * image::erofs::kBlockBytes;
+    if (prefetch_blocks(prefetcher_, tree, *ranges))
+      replayed_bytes_ += count_blocks(*ranges) * image::erofs::kBlockBytes;
   }
   store_paths(prefetcher_, tree, trace);
   prefetcher_.wait_for_ranges(tree.number, stop_token);
@@ -126,7 +132,12 @@ void StartTracer::record_misses(const ContainerRoot& root, std::span<const Block
     recording.has_container = true;
     recording.quiet_duration = kFirstQuietDuration;
   }
-  if (now > containers[index].end_time) return;
+  if (now > containers[index].end_time) {
+    std::vector<BlockRange>& late_ranges = recording.start.late_ranges;
+    if (late_ranges.size() < kMaxMissCount)
+      std::ranges::copy(ranges, std::back_inserter(late_ranges));
+    return;
+  }
   std::ranges::copy(ranges, std::back_inserter(recording.start.missed_ranges[index]));
   recording.miss_count += ranges.size();
   const TimePoint deadline =
@@ -150,9 +161,9 @@ void StartTracer::replay_trace(const Tree& tree) {
     schedule_store(entry->second, Clock::now() + kFirstQuietDuration);
   lock.unlock();
   const std::vector<BlockRange> ranges = plan_replay(*trace, start);
-  prefetch_blocks(prefetcher_, tree, ranges);
+  const bool is_sent = prefetch_blocks(prefetcher_, tree, ranges);
   store_paths(prefetcher_, tree, *trace);
-  replayed_bytes_ += count_blocks(ranges) * image::erofs::kBlockBytes;
+  if (is_sent) replayed_bytes_ += count_blocks(ranges) * image::erofs::kBlockBytes;
 }
 
 void StartTracer::schedule_store(Recording& recording, TimePoint time) {

@@ -15,8 +15,15 @@
 
 namespace rackpool::mount {
 
-// Has `ranges` of `tree` read into the kernel's cache.
-void prefetch_blocks(Prefetcher& prefetcher, const Tree& tree, std::span<const BlockRange> ranges);
+// `first_block` is counted from the start of the image `layer`, and lies in `file`.
+[[nodiscard]] PrefetchRange make_prefetch_range(std::uint64_t layer_number,
+                                                const image::LayerTree& layer,
+                                                const image::FileRecord& file,
+                                                std::uint32_t first_block,
+                                                std::uint32_t block_count);
+
+// Has `ranges` of `tree` read into the kernel's cache. Returns as Prefetcher::prefetch_ranges.
+bool prefetch_blocks(Prefetcher& prefetcher, const Tree& tree, std::span<const BlockRange> ranges);
 
 // Thread-safe. No method waits for the pool. `prefetcher` must outlive it.
 class StartTracer {
