@@ -177,6 +177,7 @@ void Chain::read_cached_misses(std::span<CachedRead> reads) {
   for (CachedRead& read : reads) {
     detail::ChainState& chain = *read.chain->state_;
     Miss miss{&chain.get_tree(), &chain.get_read_ahead_policy(), read.range};
+    if (!read.chain->is_filling()) miss.small_files = &chain.get_small_file_progress();
     read.is_complete = plan_cached_read(chain, read.range, miss.slices);
     if (miss.slices.empty()) continue;
     misses.push_back(std::move(miss));
@@ -235,6 +236,10 @@ StoredTrace Chain::load_trace() const {
     trace.is_inherited = true;
   }
   return trace;
+}
+
+void Chain::record_replay(std::size_t range_count) const {
+  state_->get_small_file_progress().record_replay(range_count);
 }
 
 Status Chain::store_trace(std::string_view bytes) const {

@@ -34,6 +34,7 @@ class ChainState {
   [[nodiscard]] Context& get_context() const { return context_; }
   [[nodiscard]] Refetcher& get_refetcher() const { return refetcher_; }
   [[nodiscard]] ReadAheadPolicy& get_read_ahead_policy() { return read_ahead_policy_; }
+  [[nodiscard]] SmallFileProgress& get_small_file_progress() const { return *small_file_progress_; }
 
   [[nodiscard]] bool is_idle() const { return is_idle_; }
   void set_idle(bool is_idle) { is_idle_ = is_idle; }
@@ -62,6 +63,8 @@ class ChainState {
   RetryTimeout repair_timeout_{context_.options.retry_timeout};
   std::atomic<bool> is_idle_{true};
   ReadAheadPolicy read_ahead_policy_;
+  const std::shared_ptr<SmallFileProgress> small_file_progress_ =
+      std::make_shared<SmallFileProgress>();
 };
 
 }  // namespace rackpool::image::detail

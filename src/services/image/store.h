@@ -76,6 +76,8 @@ class Chain {
   // for a rejoin.
   [[nodiscard]] StoredTrace load_trace() const;
   [[nodiscard]] Status store_trace(std::string_view bytes) const;
+  // As in SmallFileProgress.
+  void record_replay(std::size_t range_count) const;
 
   // Fetches every page that the pool lacks. Fails with `full` unless the pool then holds all pages.
   [[nodiscard]] Status prefetch(const std::stop_token& stop_token = {}) const;

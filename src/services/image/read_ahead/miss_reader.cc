@@ -247,11 +247,23 @@ class MissReader::Batch {
 void MissReader::answer_misses(std::span<Miss> misses) {
   Batch batch(*this);
   bool has_locations = true;
-  for (Miss& miss : misses) has_locations &= batch.add_miss(miss);
+  for (Miss& miss : misses) {
+    has_locations &= batch.add_miss(miss);
+    record_small_file_read(miss);
+  }
   // The round trips of one miss's lookup serve the others too. So does its error after a fence.
   if (has_locations && batch.has_reads())
     static_cast<void>(pool_.run_once([&](Session& session) { return batch.read_pages(session); }));
   unanswered_count_ += std::ranges::count(misses, false, &Miss::is_answered);
+}
+
+void MissReader::record_small_file_read(const Miss& miss) {
+  if (miss.small_files == nullptr) return;
+  const std::uint64_t block = miss.range.offset / erofs::kBlockBytes;
+  const std::optional<FileRecord> file = miss.tree->layers[miss.range.layer_index].find_file(block);
+  if (!file || file->first_block != block || file->size > kPageBytes) return;
+  small_file_loader_.record_read(*miss.small_files, *miss.tree, !miss.is_answered,
+                                 link_.get_bytes());
 }
 
 bool MissReader::remove_expired_pages() {
@@ -259,7 +271,8 @@ bool MissReader::remove_expired_pages() {
 }
 
 MissCounters MissReader::get_counters() const {
-  return {buffered_count_, located_count_, unanswered_count_, predicted_bytes_};
+  return {buffered_count_, located_count_, unanswered_count_,
+          predicted_bytes_ + small_file_loader_.get_loaded_bytes()};
 }
 
 }  // namespace rackpool::image

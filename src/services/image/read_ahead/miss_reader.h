@@ -7,6 +7,7 @@
 #include "services/image/read_ahead/miss_counters.h"
 #include "services/image/read_ahead/read_ahead_buffer.h"
 #include "services/image/read_ahead/read_ahead_policy.h"
+#include "services/image/read_ahead/small_file_loader.h"
 
 namespace rackpool::image {
 
@@ -20,6 +21,8 @@ struct Miss {
   std::vector<PageSlice> slices;
   // Set if the outputs of all slices are filled.
   bool is_answered = false;
+  // That of the chain, or null if a start index still describes some of its layers.
+  SmallFileProgress* small_files = nullptr;
 };
 
 // Thread-safe.
@@ -37,9 +40,13 @@ class MissReader {
 
   [[nodiscard]] MissCounters get_counters() const;
   [[nodiscard]] const LocationCache& get_locations() const { return locations_; }
+  [[nodiscard]] const SmallFileLoader& get_small_file_loader() const { return small_file_loader_; }
 
  private:
   class Batch;
+
+  // `miss` has been offered to the buffer, but not to the pool.
+  void record_small_file_read(const Miss& miss);
 
   PoolAccess& pool_;
   LocationCache locations_;
@@ -49,6 +56,7 @@ class MissReader {
   std::atomic<std::uint64_t> located_count_ = 0;
   std::atomic<std::uint64_t> unanswered_count_ = 0;
   std::atomic<std::uint64_t> predicted_bytes_ = 0;
+  SmallFileLoader small_file_loader_{pool_, buffer_};
 };
 
 }  // namespace rackpool::image

@@ -56,7 +56,14 @@ std::size_t ReadAheadBuffer::remove_pages_added_before(TimePoint time) {
 
 std::size_t ReadAheadBuffer::get_used_bytes() const {
   const std::scoped_lock lock(mutex_);
-  return queues_[0].used_bytes + queues_[1].used_bytes;
+  std::size_t used_bytes = 0;
+  for (const Queue& queue : queues_) used_bytes += queue.used_bytes;
+  return used_bytes;
+}
+
+std::size_t ReadAheadBuffer::get_used_bytes(PredictionKind kind) const {
+  const std::scoped_lock lock(mutex_);
+  return queues_[static_cast<std::size_t>(kind)].used_bytes;
 }
 
 void ReadAheadBuffer::remove_entry(std::list<Entry>::iterator entry) {

@@ -13,13 +13,13 @@
 namespace rackpool::image {
 
 // Each kind has its own space, so that a long file does not displace the small ones.
-enum class PredictionKind : std::uint8_t { rest_of_file, neighbour };
+enum class PredictionKind : std::uint8_t { rest_of_file, neighbour, small_file };
 
 // Thread-safe.
 class ReadAheadBuffer {
  public:
   // By PredictionKind. The oldest page of a kind makes room for a new one.
-  static constexpr std::array<std::size_t, 2> kCapacityBytes{16 << 20, 48 << 20};
+  static constexpr std::array<std::size_t, 3> kCapacityBytes{16 << 20, 48 << 20, 320 << 20};
 
   // `bytes` has `page.size` elements.
   void add_page(const PageRecord& page, PredictionKind kind, std::unique_ptr<std::byte[]> bytes);
@@ -30,6 +30,7 @@ class ReadAheadBuffer {
   // Returns the bytes that it has freed.
   std::size_t remove_pages_added_before(TimePoint time);
   [[nodiscard]] std::size_t get_used_bytes() const;
+  [[nodiscard]] std::size_t get_used_bytes(PredictionKind kind) const;
 
  private:
   struct Entry {

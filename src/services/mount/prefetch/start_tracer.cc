@@ -93,6 +93,7 @@ void StartTracer::begin_recording(std::shared_ptr<const Tree> tree,
 
 void StartTracer::replay_whole_trace(const Tree& tree, const std::stop_token& stop_token) {
   const ReadTrace trace = decode_trace(tree.chain.load_trace().bytes, tree.chain.get_tree());
+  tree.chain.record_replay(trace.replayed_ranges.size());
   for (const auto* ranges : {&trace.replayed_ranges, &trace.candidate_ranges}) {
     if (prefetch_blocks(prefetcher_, tree, *ranges))
       replayed_bytes_ += count_blocks(*ranges) * image::erofs::kBlockBytes;
@@ -161,6 +162,7 @@ void StartTracer::replay_trace(const Tree& tree) {
     schedule_store(entry->second, Clock::now() + kFirstQuietDuration);
   lock.unlock();
   const std::vector<BlockRange> ranges = plan_replay(*trace, start);
+  tree.chain.record_replay(ranges.size());
   const bool is_sent = prefetch_blocks(prefetcher_, tree, ranges);
   store_paths(prefetcher_, tree, *trace);
   if (is_sent) replayed_bytes_ += count_blocks(ranges) * image::erofs::kBlockBytes;
