@@ -170,6 +170,19 @@ TEST_F(LazyStartTest, NodeWithoutThePoolServesAndVerifiesTheImage) {
   EXPECT_THAT(wait_until_verified(0, chain), IsOk());
 }
 
+TEST_F(LazyStartTest, FillCountsThePagesThatThePoolRefuses) {
+  start_rack(1);
+  const auto reference = push_app();
+  hold_blob(statement_.pack.digest);
+  const Chain chain = start_image(0, reference).value();
+  wait_for_held_request();
+  inject_fault(0, LinkFault::cut);
+  // The pack is held, so the fill has not reached the load of the whole layer, which counts too.
+  ASSERT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_GT(get_store().get_counters().uncached_page_count, 0);
+  release_blobs();
+}
+
 TEST_F(LazyStartTest, EvictedPagesAreFetchedAgainBeforeAndAfterTheVerification) {
   start_rack(1);
   const auto reference = push_app();

@@ -169,9 +169,9 @@ Result<std::vector<bool>> PoolAccess::find_resident_pages(std::span<const PageRe
   std::vector<Lookup> lookups;
   for (const PageRecord& page : pages) {
     lookups.push_back({make_content_key(page.digest)});
-    if (lookups.size() < page_cache::kMaxPageBatchSize && &page != &pages.back()) continue;
+    if (lookups.size() < page_cache::kMaxLargeBatchSize && &page != &pages.back()) continue;
     RACKPOOL_TRY(run_with_retry([&](Session& session) {
-      return page_cache::look_up_pages(session, lookups, page_cache::PageAccess::probe);
+      return page_cache::look_up_large_batch(session, lookups, page_cache::PageAccess::probe);
     }));
     std::ranges::transform(lookups, std::back_inserter(is_resident), is_page_hit);
     lookups.clear();

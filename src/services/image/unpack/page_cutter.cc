@@ -9,6 +9,9 @@
 namespace rackpool::image {
 namespace {
 
+// A batch of this size is submitted early if the previous one is stored. A loader whose link is
+// slow is thus always transferring, by which the waiters recognise it.
+constexpr std::size_t kMinBatchBytes = 1 << 20;
 // Page records are checked against the limits, and written, in chunks of this many.
 constexpr std::size_t kRecordChunkCount = 4096;
 
@@ -136,7 +139,12 @@ Status PageCutter::close_page(OpenPage& page) {
   pages_[page.index].size = page.size;
   batch_pages_.emplace_back(&pages_[page.index], page.span);
   batch_.size += std::exchange(page.size, 0);
-  return batch_.size + kPageBytes > limits_.batch_bytes ? submit_batch() : Status{};
+  const auto has_space_below = [&](std::size_t bytes) { return batch_.size + kPageBytes <= bytes; };
+  if (has_space_below(kMinBatchBytes)) return {};
+  const bool is_storing =
+      !pending_batches_.empty() &&
+      pending_batches_.back().wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+  return is_storing && has_space_below(limits_.batch_bytes) ? Status{} : submit_batch();
 }
 
 Status PageCutter::submit_batch() {

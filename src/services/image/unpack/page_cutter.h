@@ -24,6 +24,7 @@ using PageSink = std::function<Status(std::span<const CutPage>)>;
 
 // The memory for pages that are not stored yet is the product of the two.
 struct PageBatchLimits {
+  // At least the default.
   std::size_t batch_bytes = 1 << 20;
   std::function<std::size_t()> get_max_pending_count = [] { return 12; };
 };
