@@ -38,17 +38,22 @@ If the file was deleted by something else, `down` could not read its extensions 
 Every command that gives up a rack's missing pool now waits for 2 s, the default lease. That covers `down`, and a pool process or node that replaces a pool in memory.
 `test_acquire_lock_waits_for_the_extensions_of_the_racks_vanished_pool` shows it. It costs 2 s in that case, also after a reboot that the rack directory survives.
 
-**What remains.** A new pool in another rack directory, or one from `create_pool`, cannot tell that it replaces anything. Nor is the lost pool's `renew_deadline` known.
+A new pool in another rack directory, or one from `create_pool`, could not tell that it replaces anything. Each `Lock::extend` now first writes the pool's path to a record in
+`/dev/shm`, which a release removes. `create_pool` waits until 2 s have passed since the last extension of each pool whose file is missing. So an unrelated rack delays a creation only in the 2 s
+after its pool has gone with an extended lock. Each extension also opens and writes that record. `VanishedPoolTest` shows it.
 
 | Option | Why not |
 |---|---|
 | Every new pool's `acquire_lock` waits at first | In the first 1.5 s of every pool, free locks would exceed their timeouts, and fail inside read sections |
-| `create_pool` always takes 1.5 s | It keeps every promise, but a start takes 40 times as long, to protect a lock of what is by name another rack |
+| `create_pool` always takes 1.5 s | It would also cover other machines, but a start takes 40 times as long, to protect a lock of what is by name another rack |
 | The first `extend` waits | A `Lock` does not know whether its thread is in a read section, where that wait fences the node |
-| Wait if the machine has the witness of a deleted pool | Unrelated racks would delay each other, and another machine has no witness |
+| The record has the extension's length | Any rack with a long `renew_deadline` could then block the creation of the user's other pools for that long |
+| The record is on a disk, where a logout does not delete it | A write could wait for that disk, and let the lock end |
 
-No wait is a complete fix either. A new pool has the same state whether an unrelated pool exists, has just vanished, or vanishes later. If it vanishes
-after the wait, its holder's extension overlaps the new holder all the same. And the extension depends on the lost pool's settings,
-so a wait of 1.5 s covers only the default.
+**What remains (V1).** The new pool is created on another machine or by another user than the holder's, or has several devices. The holder's rack directory had no `pool` link, or a logout
+deleted the record. Or the lost pool's extension exceeds 2 s. Without a record, only the unconditional wait would help, and only for the default settings.
 
-`KnownPoolFileIssueTest.LockWaitsForTheExtensionOfADeletedPoolInAnotherDirectory` is expected to fail.
+No wait is a complete fix. A new pool has the same state whether an unrelated pool exists or vanishes later. If it vanishes
+after the wait, its holder's extension overlaps the new holder all the same.
+
+`KnownPoolFileIssueTest.LockWaitsForALongExtensionOfADeletedPoolInAnotherDirectory` is expected to fail.

@@ -16,3 +16,15 @@ would leave a window for wrong answers.
 still depend on the 1.5 s of discovery.
 
 **Test.** `test_retired_devices_that_start_first_wait_for_the_serving_ones`.
+
+## Wiped devices (open, D8)
+
+**Why the devices cannot fix it.** Take two histories. In one, three empty machines start for the first time, and must create a pool. In the other, they were the first devices of a pool,
+were drained and wiped, and start while the serving devices are down. They have the same settings and files, and receive no message, so they do the same in both. No longer
+discovery helps, because the serving devices can stay down for any time. With private etcd members, nothing outside the wiped machines is known to them.
+
+**What would change that.** An explicit step that creates a pool, as `rackpool format` is for a DAX device. It would break every documented first start, and the empty start after a power failure
+of machines without a disk. Or a node could record in its rack directory that the first devices are retired, and refuse a new pool of them. That would protect only nodes which ran
+during the drain and have kept that directory, and an intended new pool would need `down` on each. Neither was built.
+
+**Test.** `test_wiped_retired_devices_that_start_first_create_no_second_pool` is a strict expected failure.

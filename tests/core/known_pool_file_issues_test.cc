@@ -11,7 +11,7 @@ namespace {
 
 using KnownPoolFileIssueTest = RackFixture;
 
-TEST_F(KnownPoolFileIssueTest, LockWaitsForTheExtensionOfADeletedPoolInAnotherDirectory) {
+TEST_F(KnownPoolFileIssueTest, LockWaitsForALongExtensionOfADeletedPoolInAnotherDirectory) {
   constexpr Key kName{"tenant", "lock"};
   create_rack({.renew_deadline = 30s});
   Node old_node = join_node(0);

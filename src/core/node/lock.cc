@@ -1,6 +1,7 @@
 #include "core/base/backoff.h"
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
+#include "core/fabric/pool_file/extension_record.h"
 #include "core/locks/lock_grants.h"
 #include "core/locks/lock_reservation.h"
 #include "core/node/access.h"
@@ -25,6 +26,8 @@ struct detail::LockState : ProcessLocalState<LockState> {
     const bool was_held = get_checked(grant).release();
     grant.reset();
     member->lock_queue.notify_release(name_hash);
+    if (was_held && !recorded_pool_path.empty())
+      remove_extension_record(recorded_pool_path, fencing_token);
     return was_held;
   }
 
@@ -33,6 +36,8 @@ struct detail::LockState : ProcessLocalState<LockState> {
   // Empty unless the lock is held.
   std::optional<LockGrant> grant;
   std::uint64_t fencing_token = 0;
+  // Empty until the first extension.
+  std::filesystem::path recorded_pool_path;
 };
 
 namespace {
@@ -299,6 +304,10 @@ Status Lock::check_held() const {
 
 Result<Duration> Lock::extend() {
   RACKPOOL_TRY(check_held());
+  if (const std::filesystem::path& directory = state_->member->rack_directory; !directory.empty()) {
+    state_->recorded_pool_path = directory / "pool";
+    record_lock_extension(state_->recorded_pool_path, state_->fencing_token);
+  }
   if (!get_checked(state_->grant).extend()) return state_->member->make_fenced_error();
   return state_->member->membership.get_timing().lock_extension;
 }

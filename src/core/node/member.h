@@ -81,6 +81,8 @@ struct Member {
   const Tuning tuning;
   const std::function<void(const NodeEvent&)> on_event;
   const std::shared_ptr<SharedCounters> counters;
+  // Set before `start`. Empty for a node without one.
+  std::filesystem::path rack_directory;
   Runtime& runtime;
   const std::unique_ptr<Port> owned_port;
   Port& port = *owned_port;

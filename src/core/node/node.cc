@@ -62,14 +62,15 @@ Result<Node> detail::Access::create_node(const JoinOptions& options, const NodeC
   RACKPOOL_TRY(validate_cache_bytes("cache_bytes", options.cache_bytes));
   populate_code_pages();
   // Resolved once, so that a rejoin does not depend on the working directory or the environment.
-  PoolLocation location = options.location;
+  JoinOptions resolved_options = options;
+  PoolLocation& location = resolved_options.location;
   location.rack_directory = resolve_rack_directory(location.rack_directory);
   const auto watch = std::make_shared<PoolWatch>(location);
   std::function<bool()> is_pool_replaced;
   if (location.address.empty()) is_pool_replaced = [watch] { return watch->is_pool_replaced(); };
   auto core = std::make_unique<NodeCore>(
       [watch] { return watch->open_pool(); }, get_system_runtime(),
-      MemberSettings{options, {}, std::make_shared<SharedCounters>(), claim},
+      MemberSettings{resolved_options, {}, std::make_shared<SharedCounters>(), claim},
       std::move(is_pool_replaced));
   if (location.address.empty()) {
     core->set_pool_stopper([directory = location.rack_directory] {

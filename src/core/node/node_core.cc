@@ -170,6 +170,7 @@ Status NodeCore::join() {
   auto member = std::make_shared<Member>(std::move(attachment),
                                          std::move(*std::exchange(resources_, nullptr)), layout,
                                          runtime_, settings_);
+  member->rack_directory = settings_.options.location.rack_directory;
   predecessor_ = member->port.get_incarnation();
   node_id_ = member->get_id();
   rejoin_backoff_.emplace(

@@ -5,6 +5,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
+#include "core/fabric/pool_file/extension_record.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/heap/pin_table.h"
 #include "core/heap/segment_table.h"
@@ -190,6 +191,7 @@ Status detail::Access::create_pool(const std::filesystem::path& path, const Pool
                                                    ", but the file system of ", path, " has only ",
                                                    format_size(space.available), " available"));
   }
+  wait_for_extensions_of_missing_pools();
   return create_pool_file(path, geometry, make_initial_fills(layout), tuning.is_sparse);
 }
 
