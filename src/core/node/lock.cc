@@ -1,12 +1,12 @@
 #include "core/base/backoff.h"
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
-#include "core/fabric/pool_file/extension_record.h"
 #include "core/locks/lock_grants.h"
 #include "core/locks/lock_reservation.h"
 #include "core/node/access.h"
 #include "core/node/retry_limit.h"
 #include "core/node/session_state.h"
+#include "core/pool/extension_record.h"
 #include "rackpool/session.h"
 
 namespace rackpool {

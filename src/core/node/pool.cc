@@ -5,7 +5,6 @@
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
-#include "core/fabric/pool_file/extension_record.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/heap/pin_table.h"
 #include "core/heap/segment_table.h"
@@ -17,6 +16,7 @@
 #include "core/node/access.h"
 #include "core/pool/consistency_check.h"
 #include "core/pool/creation/initial_words.h"
+#include "core/pool/extension_record.h"
 #include "core/pool/open_fabric.h"
 #include "core/pool/pool_counters.h"
 #include "core/pool/port_repair.h"

@@ -1,4 +1,4 @@
-#include "core/fabric/pool_file/extension_record.h"
+#include "core/pool/extension_record.h"
 
 #include <fcntl.h>
 #include <unistd.h>
