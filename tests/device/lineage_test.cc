@@ -307,6 +307,40 @@ TEST_F(SharedClusterTest, BackupOfAnEarlierPoolReplacesNoPool) {
   EXPECT_EQ(rack.get_stored_map().geometry.pool_id, pool_id);
 }
 
+// Only device 0 reads the map in which it excludes device 1.
+TEST_F(SharedClusterTest, RestoreBesideASilentDeviceLosesNoWrite) {
+  rack.run_for(5s);
+  const std::map<std::string, std::string> backup = *rack.store.shared_cluster;
+  rack.store.cut_devices = {DeviceId{2}};
+  rack.store.holds_changes = true;
+  rack.processes[1]->is_paused = true;
+  ASSERT_LT(rack.run_until([&] { return !rack.store.delayed_changes.empty(); }), 1s);
+  rack.cut_links.emplace(0, 2);
+  rack.store.holds_changes = false;
+  std::exchange(rack.store.delayed_changes, {}).front()();
+  rack.run_for(1s);
+  ASSERT_NE(*rack.store.shared_cluster, backup);
+
+  rack.processes[0]->is_paused = true;
+  *rack.store.shared_cluster = backup;
+  rack.processes[1]->is_paused = false;
+  rack.heal_links();
+  EXPECT_LT(rack.run_until([&] { return rack.is_available(); }), 2s);
+  rack.processes[0]->is_paused = false;
+  wait_for_redundancy(rack);
+}
+
+TEST_F(SharedClusterTest, FailoverWaitsForNoPollOfTheStore) {
+  for (std::uint32_t id = 0; id < 3; ++id) {
+    rack.run_for(5s);
+    rack.processes[id]->is_paused = true;
+    const Duration outage = rack.run_until([&] { return rack.is_available(); });
+    EXPECT_LE(outage, kFailureTimeout + 4 * kHeartbeatInterval);
+    rack.processes[id]->is_paused = false;
+    wait_for_redundancy(rack);
+  }
+}
+
 // Each round has one mistake of an operator, which the next `down` of that device corrects.
 TEST(RandomMistakesTest, NoAcknowledgedWriteIsLost) {
   for (unsigned seed = 0; seed < 18 && !HasFailure(); ++seed) {

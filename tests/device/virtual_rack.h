@@ -20,6 +20,8 @@ namespace rackpool::device {
 
 class VirtualStore final : public MapStore {
  public:
+  [[nodiscard]] bool is_restorable() const override { return shared_cluster != nullptr; }
+
   Result<StoredValue> load_value(const RackView& view) override {
     if (!is_up || cut_devices.contains(view.own_device))
       return make_error(ErrorCode::unavailable, "no quorum");

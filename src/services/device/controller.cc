@@ -193,18 +193,33 @@ bool Controller::handle_result(const RackView& view, const ShardMap* map,
     const std::lock_guard lock(peer_map_mutex_);
     accepts_peer_maps_ = is_store_current;
   }
-  if (is_store_current) {
+  const std::uint64_t digest = hash_text(result->bytes, hash_text(result->key, 0)) | 1;
+  if (!is_store_current) {
+    outdated_value_ = *result;
+  } else if (map != nullptr && store_.is_restorable() &&
+             needs_second_reader(view, *map, *stored_map, digest)) {
+    next_poll_time_ = {};
+  } else {
     const DeviceReport& report = view.get_own_report();
     host_.adopt_map(*stored_map);
     is_new = (!report.has_adopted_map || report.map_version != stored_map->version) &&
              host_.get_map()->version >= stored_map->version;
     next_poll_time_ = clock_.get_time() + kStorePollInterval;
-  } else {
-    outdated_value_ = *result;
   }
   // After the adoption, for invariant 3.
-  store_digest_.store(hash_text(result->bytes, hash_text(result->key, 0)) | 1);
+  store_digest_.store(digest);
   return is_new;
+}
+
+// A peer that has read another value may be waiting for a second reader.
+bool Controller::is_poll_due(const RackView& view) const {
+  const bool has_other_value =
+      store_.is_restorable() && has_report(view, [this](const DeviceReport& report) {
+        return report.store_digest != 0 && report.store_digest != store_digest_.load();
+      });
+  return clock_.get_time() +
+             (has_other_value ? kStorePollInterval - kHeartbeatInterval : Duration()) >=
+         next_poll_time_;
 }
 
 std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
@@ -263,7 +278,7 @@ bool Controller::run_step(const RackView& whole_view) {
       proposal_base_version_.store(map->version);
       return true;
     }
-    if (clock_.get_time() < next_poll_time_) return false;
+    if (!is_poll_due(view)) return false;
   }
   return handle_result(view, map.get(), store_.load_value(view));
 }

@@ -13,6 +13,8 @@
 // 5. A device adopts only a descendant of its map, which calls none of its replicas lost. Each
 //    seeding begins a branch of the lineage. See lineage_check.h.
 // 6. A process writes to the store only while its identity is confirmed. See RackView.
+// 7. If the store can be restored, a head adopts a map that excludes a member only after a peer has
+//    read that map. See `needs_second_reader`.
 #pragma once
 
 #include <atomic>
@@ -35,6 +37,8 @@ class MapStore {
  public:
   virtual ~MapStore() = default;
 
+  // Whether an operator can restore an earlier value under the same key.
+  [[nodiscard]] virtual bool is_restorable() const = 0;
   [[nodiscard]] virtual Result<StoredValue> load_value(const RackView& view) = 0;
   // Without `expected.key`, it uses the current key. Returns the value afterwards.
   [[nodiscard]] virtual Result<StoredValue> compare_and_swap(const RackView& view,
@@ -103,6 +107,7 @@ class Controller {
   void update_pending_replicas(const ShardMap& map, const std::vector<ReplicaPlan>& plans);
   // `map` is the host's from before the call to the store. Returns whether it adopted a new one.
   bool handle_result(const RackView& view, const ShardMap* map, const Result<StoredValue>& result);
+  [[nodiscard]] bool is_poll_due(const RackView& view) const;
   // Returns the first map of an empty pool, which continues the lineage of `previous` if that is
   // not null.
   [[nodiscard]] std::optional<ShardMap> create_pool(const ShardMap* previous);

@@ -20,6 +20,7 @@ class EtcdMapStore final : public MapStore {
   explicit EtcdMapStore(EtcdMapStoreOptions options)
       : options_(std::move(options)), client_(options_.credentials) {}
 
+  [[nodiscard]] bool is_restorable() const override { return !options_.endpoints.empty(); }
   [[nodiscard]] Result<StoredValue> load_value(const RackView& view) override;
   [[nodiscard]] Result<StoredValue> compare_and_swap(const RackView& view,
                                                      const StoredValue& expected,

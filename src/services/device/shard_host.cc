@@ -37,14 +37,9 @@ void log_changes(const ShardMap* previous, const ShardMap& map) {
 bool may_exclude_copy(const ShardMap& previous, const ShardMap& map,
                       const shard::ShardServer& server) {
   return std::ranges::any_of(server.list_replicas(), [&](const shard::ReplicaStatus& status) {
-    const ReplicaChain& before = previous.get_chain(status.shard);
-    const ReplicaChain& after = map.get_chain(status.shard);
-    const bool has_only_gained_member =
-        after.term == before.term + 1 &&
-        (after.joiner.exists() ||
-         (!before.tail.exists() && (before.term == 0 || before.head == after.head)));
-    return after.head.replica == status.replica && after.term != before.term &&
-           !has_only_gained_member;
+    const ReplicaChain& chain = map.get_chain(status.shard);
+    return chain.head.replica == status.replica &&
+           may_exclude_member(previous.get_chain(status.shard), chain);
   });
 }
 
