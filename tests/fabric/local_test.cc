@@ -4,14 +4,17 @@
 #include <sys/socket.h>
 
 #include <deque>
+#include <thread>
 
 #include "core/base/file_descriptor.h"
+#include "core/fabric/shard/wire.h"
 #include "core/fabric/transport/local/local_fabric.h"
 #include "core/fabric/transport/local/pipe.h"
 #include "core/fabric/transport/local/replica_mapper.h"
 #include "fabric/contract_suite.h"
 #include "services/pool_process/pipe_server.h"
 #include "support/temporary_directory.h"
+#include "support/wait_until.h"
 
 namespace rackpool::local {
 namespace {
@@ -37,11 +40,23 @@ class MappedFile {
   void* address_;
 };
 
+// Holds a device's thread in its next change.
+struct ChangeGate {
+  std::atomic<bool> is_closed{false};
+  std::atomic<bool> has_waiter{false};
+};
+
 struct FileMemory final : shard::ReplicaMemory {
-  FileMemory(const fs::path& path, std::size_t size) : file(path, kReplicaHeaderBytes + size) {}
+  FileMemory(const fs::path& path, std::size_t size, ChangeGate& gate)
+      : file(path, kReplicaHeaderBytes + size), gate(gate) {}
   std::byte* get_address() override { return file.get_address() + kReplicaHeaderBytes; }
+  bool record_progress(std::uint64_t, std::uint64_t) override {
+    for (; gate.is_closed; gate.is_closed.wait(true)) gate.has_waiter = true;
+    return true;
+  }
 
   MappedFile file;
+  ChangeGate& gate;
 };
 
 // Three devices in this process, without a controller. Consecutive control lines belong to
@@ -108,7 +123,7 @@ class LocalRack {
     const ChainMember member{id, ReplicaId{get_system_runtime().get_random() | 1}};
     Device& device = devices[to_integer(id)];
     auto memory = std::make_unique<FileMemory>(files.get_replica_path(shard, member),
-                                               to_integer(map.geometry.get_end_offset()));
+                                               to_integer(map.geometry.get_end_offset()), gate);
     memory->publisher = {get_replica_words(memory->get_address()), device.get_words(), shard};
     EXPECT_TRUE(device.shards.add_replica(shard, member.replica, origin, std::move(memory)));
     return member;
@@ -119,6 +134,7 @@ class LocalRack {
  public:
   const DeviceFiles files{directory_.get_path()};
   ShardMap map;
+  ChangeGate gate;
   std::deque<Device> devices;
   std::shared_ptr<Fabric> fabric;
 };
@@ -177,6 +193,57 @@ TEST_F(DirectLoadTest, OlderCopyInARunningDeviceRejectsLoads) {
   EXPECT_EQ(try_load_word(), std::nullopt);
   writer.fetch_add(offset_ + kWordBytes, 1);
   EXPECT_EQ(try_load_word(), std::nullopt);
+}
+
+// Each request adds 1 to one word, so its result is the number of requests that preceded it.
+TEST(PipeServerTest, LeaseRequestPrecedesTheQueuedRequestsOfOtherNodes) {
+  constexpr std::size_t kBulkPipeCount = 200;
+  LocalRack rack(make_test_geometry());
+  const TestPort port(*rack.fabric, get_system_runtime(), 0);
+  const PoolOffset offset = rack.map.geometry.get_control_offset();
+  const ShardId shard = rack.map.find_extent(offset).shard;
+  const ReplicaChain& chain = rack.map.get_chain(shard);
+  std::uint16_t request_count = 0;
+  const auto send_addition = [&](Pipe& pipe) {
+    ++request_count;
+    const shard::RequestHeader header{.type = shard::RequestType::execute,
+                                      .entry_count = 1,
+                                      .shard = shard,
+                                      .pool_id = rack.map.geometry.pool_id,
+                                      .term = chain.term,
+                                      .issuer = port->get_incarnation(),
+                                      .sequence = request_count,
+                                      .slot = request_count};
+    const WordOperation operation{WordOperation::Kind::fetch_add, offset, 1};
+    const shard::ShardOperation addition{to_integer(operation.kind), offset, 1, 0,
+                                         operation.checksum};
+    pipe.queue_message(0, shard::get_value_bytes(header), {{shard::get_value_bytes(addition)}});
+    pipe.send_queued();
+  };
+  const auto receive_result = [](Pipe& pipe) {
+    std::optional<Message> message;
+    while (!(message = pipe.receive_message())) std::this_thread::yield();
+    shard::WireReader reader(message->bytes);
+    EXPECT_EQ(reader.read_value<shard::ResponseHeader>().status, shard::ResponseStatus::success);
+    return reader.read_value<std::uint64_t>();
+  };
+  const fs::path path = rack.files.get_socket_path(chain.head.device);
+  std::deque<Pipe> bulk_pipes;
+  while (bulk_pipes.size() < kBulkPipeCount) bulk_pipes.emplace_back(path, 32 << 10);
+  Pipe lease_pipe(path, Pipe::kMinRingBytes);
+  for (Pipe& pipe : bulk_pipes) send_addition(pipe);
+  for (Pipe& pipe : bulk_pipes) receive_result(pipe);
+  send_addition(lease_pipe);
+  ASSERT_EQ(receive_result(lease_pipe), kBulkPipeCount);
+
+  rack.gate.is_closed = true;
+  for (Pipe& pipe : bulk_pipes) send_addition(pipe);
+  EXPECT_TRUE(wait_until([&] { return rack.gate.has_waiter.load(); }));
+  send_addition(lease_pipe);
+  rack.gate.is_closed = false;
+  rack.gate.is_closed.notify_all();
+  EXPECT_LE(receive_result(lease_pipe) - (kBulkPipeCount + 1), 32U);
+  for (Pipe& pipe : bulk_pipes) receive_result(pipe);
 }
 
 class PipeTest : public testing::Test {

@@ -1,7 +1,5 @@
 #include "core/node/allocator.h"
 
-#include "core/node/waiter_ranks.h"
-
 namespace rackpool {
 
 // For how many leases a value waits at most.
@@ -229,10 +227,25 @@ void Allocator::request_space(const AllocationRequest& request, bool is_waiting)
                                     : 0});
 }
 
+void Allocator::record_waiters() {
+  const std::uint64_t increase = signals_.get_increase(Signal::pressure);
+  for (int rank = 0; rank < kWaiterRankCount && count_waiters(increase, rank) != 0; ++rank)
+    waiter_epochs_[rank].store(membership_.get_sections().get_node_epoch());
+}
+
+// A waiter whose node renews less often than this one is missing from most polls.
 std::uint64_t Allocator::count_older_waiters(const Attempt& attempt) const {
-  return attempt.request.may_wait && attempt.request.kind == ObjectKind::value
-             ? count_waiters(signals_.get_increase(Signal::pressure), attempt.rank + 1)
-             : 0;
+  const int rank = attempt.rank + 1;
+  if (!attempt.request.may_wait || attempt.request.kind != ObjectKind::value ||
+      rank == kWaiterRankCount)
+    return 0;
+  const Epoch epoch = waiter_epochs_[rank].load();
+  const bool is_recent =
+      epoch != Epoch{} &&
+      std::cmp_less(count_lag(epoch, membership_.get_sections().get_node_epoch()),
+                    layout_.parameters.renew_deadline / 2 / layout_.parameters.tick_interval);
+  return std::max<std::uint64_t>(count_waiters(signals_.get_increase(Signal::pressure), rank),
+                                 is_recent ? 1 : 0);
 }
 
 bool Allocator::detect_peer_writes(std::span<const SegmentState> sample, std::uint64_t bytes) {

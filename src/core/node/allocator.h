@@ -10,6 +10,7 @@
 #include "core/membership/signal_board.h"
 #include "core/node/shared_counters.h"
 #include "core/node/stall_budget.h"
+#include "core/node/waiter_ranks.h"
 #include "core/reclamation/space_estimate.h"
 
 namespace rackpool {
@@ -49,6 +50,9 @@ class Allocator {
 
   // Must precede the first allocation.
   void connect(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
+
+  // For the agent, after a poll in which Signal::pressure has risen.
+  void record_waiters();
 
   // Lets this node's values use part of the reserve.
   void begin_import() { is_importing_.store(true); }
@@ -175,6 +179,8 @@ class Allocator {
   std::array<Mutex, 32> shard_claim_mutexes_;
   // One thread claims at a time, so that a node's threads do not each take a segment.
   Mutex claim_mutex_;
+  // By rank: the epoch of the latest poll that showed a waiter of at least that rank, or 0.
+  std::array<std::atomic<Epoch>, kWaiterRankCount> waiter_epochs_{};
   // Incremented under `claim_mutex_`, when an attempt begins.
   std::atomic<std::uint64_t> attempt_count_{0};
   // The latest attempt, unless it has succeeded.

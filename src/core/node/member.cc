@@ -135,7 +135,10 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
   std::copy_n(renewal_operations_.begin(), renewal.size(), renewal.begin());
   if (segments.has_unscanned() || audit.lacks_thread()) audit.wake();
   if (signals.get_value(Signal::expiry) != 0) expiry.ensure_started();
-  if (signals.get_increase(Signal::pressure) != 0) sealing.handle_pressure();
+  if (signals.get_increase(Signal::pressure) != 0) {
+    sealing.handle_pressure();
+    allocator.record_waiters();
+  }
   handle_recount_word(RecountWord::decode(signals.get_value(Signal::tenant_recount)));
 }
 

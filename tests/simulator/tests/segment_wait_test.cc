@@ -58,6 +58,26 @@ TEST(SegmentWaitTest, PutGetsASegmentWhileOtherNodesKeepTheirsOpen) {
   }
 }
 
+// Without an order, a fast node reopens each closed segment during the slow node's round trips.
+TEST(SegmentWaitTest, OldestWaiterPrecedesFasterNodes) {
+  constexpr std::uint32_t kFastNodeCount = 12;
+  constexpr NodeId kSlowNode{kFastNodeCount};
+  PutStatistics fast_statistics;
+  PutStatistics slow_statistics;
+  run_rack(make_small_pool_configuration(kFastNodeCount + 1), [&](World& world, Rack& rack) {
+    RACKPOOL_ASSERT(world.pool.inject_fault(kSlowNode, LinkFault::delay, 20ms));
+    for (std::uint32_t index = 0; index < kFastNodeCount; ++index)
+      start_writer(world, rack, NodeId{index}, index, 2ms, 4s, fast_statistics);
+    world.scheduler.sleep_for(500ms);
+    start_writer(world, rack, kSlowNode, kFastNodeCount, 200ms, 2s, slow_statistics);
+    world.scheduler.sleep_for(4s);
+    rack.wait_for_application_tasks();
+  });
+  EXPECT_EQ(fast_statistics.refused_count + slow_statistics.refused_count, 0);
+  EXPECT_LE(fast_statistics.max_duration_ms, 2000);
+  EXPECT_LE(slow_statistics.max_duration_ms, 2000);
+}
+
 // Node 0 holds all segments, and each attempt of node 1 takes round trips of 100 ms.
 TEST(SegmentWaitTest, PutsOfManyThreadsOnASlowLinkEndWithinFiveLeases) {
   constexpr int kThreadCount = 64;

@@ -72,7 +72,9 @@ Result<ShardMap> fetch_map(Runtime& runtime, Channel& channel, std::uint32_t dev
   for (Call& call : calls) call.state.store(Call::State::pending);
   channel.start(all_calls);
   for (RunningTime waited(runtime); !map && waited.get_duration() < timeout; waited.advance()) {
-    channel.wait(all_calls, kMapPollInterval);
+    // When a whole rack joins, frequent wake-ups would take the processors from its handshakes.
+    channel.wait(all_calls, std::clamp(waited.get_duration() / 4, kMapPollInterval,
+                                       RunningTime::kMaxCountedStep / 2));
     const bool is_last_round = std::ranges::none_of(calls, &Call::is_pending);
     for (const Call& call : calls) {
       if (call.state.load() != Call::State::answered ||

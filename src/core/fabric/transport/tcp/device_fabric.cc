@@ -17,8 +17,8 @@ namespace {
 using shard::Call;
 using shard::Lane;
 
-// For all devices but one, and then for the last one, which may have failed. An unfinished
-// handshake continues at the connection's first use.
+// For all devices but one, since the latest handshake ended, and then for the last one, which may
+// have failed. An unfinished handshake continues at the connection's first use.
 constexpr Duration kPreconnectTimeout = std::chrono::seconds(5);
 constexpr Duration kMinLastPreconnectTimeout = std::chrono::milliseconds(100);
 
@@ -198,9 +198,15 @@ class DeviceChannel final : public shard::Channel {
     start(pointers);
     const TimePoint start_time = get_system_runtime().get_time();
     const auto get_elapsed_time = [&] { return get_system_runtime().get_time() - start_time; };
-    while (std::cmp_greater(std::ranges::count_if(calls, &Call::is_pending), kLaneCount) &&
-           get_elapsed_time() < kPreconnectTimeout)
-      wait(pointers, kMinLastPreconnectTimeout / 10);
+    Duration timeout = kPreconnectTimeout;
+    for (auto count = std::ssize(calls);
+         std::cmp_greater(count, kLaneCount) && get_elapsed_time() < timeout;) {
+      // When a whole rack joins, frequent wake-ups would take the processors from its handshakes.
+      wait(pointers, std::max(get_elapsed_time() / 4, kMinLastPreconnectTimeout / 10));
+      const auto previous_count =
+          std::exchange(count, std::ranges::count_if(calls, &Call::is_pending));
+      if (count < previous_count) timeout = get_elapsed_time() + kPreconnectTimeout;
+    }
     wait(pointers, std::max(get_elapsed_time(), kMinLastPreconnectTimeout));
     cancel(pointers);
   }
