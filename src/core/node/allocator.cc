@@ -124,7 +124,8 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
     const std::optional<FailedAttempt> failure = run_attempt(attempt, attempt_count);
     if (!failure) return {};
     const Shortage shortage = failure->shortage;
-    request_space(request, /*is_waiting=*/true);
+    callbacks_.request_space(
+        {.is_for_values = is_value, .is_waiting = true, .lacks_memory = lacks_memory_});
     const std::optional<Refusal> last_refusal = last_refusal_;
     const bool exceeds_stall_budget =
         !is_value && request.may_wait &&
@@ -212,19 +213,6 @@ std::optional<Allocator::FailedAttempt> Allocator::run_attempt(const Attempt& at
   if (const Shortage shortage = open_segment(attempt); shortage != Shortage::none)
     failed_attempt_ = {attempt, number, shortage, runtime_.get_time() - start_time};
   return failed_attempt_;
-}
-
-void Allocator::request_space(const AllocationRequest& request, bool is_waiting) {
-  const bool is_value = request.kind == ObjectKind::value;
-  const bool has_overdue_waiters =
-      count_waiters(signals_.get_increase(Signal::pressure), kOverdueWaiterRank) != 0;
-  callbacks_.request_space(
-      {.is_for_values = is_value,
-       .is_waiting = is_waiting,
-       .lacks_memory = is_waiting && lacks_memory_,
-       .sufficient_tail_bytes = is_value && has_overdue_waiters
-                                    ? std::max(request.bytes, get_long_tail_bytes(layout_.geometry))
-                                    : 0});
 }
 
 void Allocator::record_waiters() {
@@ -345,7 +333,7 @@ Allocator::Shortage Allocator::open_sampled_segment(const Attempt& attempt,
     page_usage_.initialize_segment(segment->id, estimate.estimate_page_segment_count());
   }
   if (!segment) return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
-  if (estimate.is_low()) request_space(request, /*is_waiting=*/false);
+  if (estimate.is_low()) callbacks_.request_space({.is_for_values = is_value});
   return add_segment(request, *segment);
 }
 

@@ -144,7 +144,6 @@ class Allocator {
   bool try_open_shard_segment(const AllocationRequest& request);
   Shortage open_segment(const Attempt& attempt);
   Shortage open_sampled_segment(const Attempt& attempt, SpaceEstimate& estimate);
-  void request_space(const AllocationRequest& request, bool is_waiting);
   // The number of the rack's waiters to which `attempt` must leave a segment.
   [[nodiscard]] std::uint64_t count_older_waiters(const Attempt& attempt) const;
   // Returns whether another node has written to a segment of `sample` since the previous call, and
