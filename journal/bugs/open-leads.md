@@ -17,6 +17,8 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 - Not examined: `pool.etcd` that lists two clusters, the ignored `cluster_id`, the renamed flag of etcd 3.7, links that lose only large packets, and devices that starve their etcd members.
 
 **Stops, backups and resizes**
+- Several devices of a non-root user have no holder, so a logout after a kill of all of them loses the pool, as does a disk that fills during the stop that follows a logout.
+- Not tested: an application's `leave` after a logout beside a full disk, and a change of the automatic id beside a real containerd or zero-copy containers.
 - A kill just after a start retires its snapshot, followed by a power failure, loses the pool.
 - The last `leave` reserves no disk space, so ignoring its error and rebooting loses the pool.
 - `down --keep-pool` exits with 0 beside an attached application, whose own `leave` saves the pool.
@@ -57,8 +59,8 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 
 ## Known issues that can be fixed
 
-A second reader found fixes possible for [V1](lock-across-replaced-pool.md), by a wait in `create_pool`, and for [V2](torn-file-splits-atomic-publishes.md), by a new pool format.
-A fix of V3 with a new pool format was only designed. One attempt at F7 was fenced in 5 of 5 runs, and no code was tried for D1. A second reader found D1, D3 and D4 partly fixable; their files say how.
+A second reader found a fix possible for [V2](torn-file-splits-atomic-publishes.md), by a new pool format. A fix of [V3](successor-forgets-written-lines.md) with a new pool format was only
+designed, and so were those for the rest of [D5](restored-etcd-beside-a-silent-device.md) and for the nodes of [D8](retired-devices-started-first.md). One attempt at F7 was fenced in 5 of 5 runs.
 
 ## Tests that check less than before
 

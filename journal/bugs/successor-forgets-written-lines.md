@@ -14,6 +14,7 @@ node's append position.
 | It treats the lines below the highest written one as written | A node's threads write their blocks out of order, so healthy nodes are fenced |
 | It parses the objects behind the sealed prefix | A reused segment has valid objects of the same incarnation from its earlier use, with the same effect |
 | It asks the node | The node's memory is what is damaged |
+| The bitmaps move into a shared file beside the session record | It needs no format, but covers only `file`. A successor repeats a round that has no log, so a line that was marked and not yet stored would fence a healthy node: the marks would need the redo log too |
 | The bitmaps move into the pool | It would work. It needs a new pool format, with 1/512 of a segment for each open segment of each port, and a store and a flush in every round that writes lines, covered by the redo log |
 
 **Test.** `FileExecutorTest.SuccessorDeniesAnOverwriteOfAnUnsealedLine`, which is expected to fail.

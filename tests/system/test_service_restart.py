@@ -90,6 +90,7 @@ def test_values_of_a_pool_process_survive_a_reboot(create_rack):
 
 
 @needs_root
+@pytest.mark.cores(2)
 @pytest.mark.parametrize("device_count", [1, 3])
 def test_values_of_a_dead_pool_process_survive_the_stop_of_its_unit(create_rack, device_count):
     assert re.search(r"(?m)^Wants=.*rackpool-pool-snapshot.service",

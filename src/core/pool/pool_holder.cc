@@ -168,8 +168,8 @@ class MemoryPoolHolder {
 };
 
 void hold_memory_pool(const fs::path& path, FileDescriptor& socket) {
-  if (Result<std::optional<SnapshotWriter>> writer = SnapshotWriter::open(path); writer && *writer)
-    MemoryPoolHolder(std::move(**writer)).hold_pool(socket);
+  if (std::optional<SnapshotWriter> writer = SnapshotWriter::open(path).value_or(std::nullopt))
+    MemoryPoolHolder(std::move(*writer)).hold_pool(socket);
 }
 
 // Linux reports a failed write-back to each description that was open at the time. After the
