@@ -91,6 +91,8 @@ bool LocationCache::mark_pending(const ChunkKey& key, TimePoint now) {
 
 void LocationCache::submit_chunk(const ChunkKey& key, const TablePointer& table) {
   std::future<Status> task = workers_.submit_task([this, key, table] {
+    if (is_stopping_) return;
+    PoolAccess::mark_background_thread();
     const auto locate = [&] { return locate_chunk(pool_, *table, key.second); };
     store_chunk(key, catch_exceptions(locate).value_or(nullptr));
   });

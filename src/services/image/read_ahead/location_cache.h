@@ -29,6 +29,8 @@ class LocationCache {
 
   // `pool` must outlive it.
   explicit LocationCache(PoolAccess& pool) : pool_(pool) {}
+  // Waits only for the requests that have begun.
+  ~LocationCache() { is_stopping_ = true; }
 
   // Returns the chunk that has this page of `layer`, or null.
   [[nodiscard]] std::shared_ptr<const LocationChunk> find_chunk(const LayerTree& layer,
@@ -58,6 +60,7 @@ class LocationCache {
   PoolAccess& pool_;
   mutable std::mutex mutex_;
   std::map<ChunkKey, Entry> entries_;
+  std::atomic<bool> is_stopping_ = false;
   WorkerPool workers_{2};
 };
 
