@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kReadBytes = 128 << 10;
+constexpr std::size_t kLinkBytes = 1 << 20;
 
 class MissReaderTest : public StoreFixture {
  protected:
@@ -27,7 +28,7 @@ class MissReaderTest : public StoreFixture {
     }
     chain_ = get_or_throw(mount_image(0, registry_.push_image("app", {TestLayer(entries)})));
     pool_.emplace(nodes_[0], std::stop_token());
-    reader_.emplace(*pool_, BandwidthDelayEstimator::kMaxBytes);
+    reader_.emplace(*pool_, kLinkBytes);
     // Each chunk is located after a miss in it.
     for (std::size_t index = 0; index < sizes.size(); index += 500) {
       locate_file(index);
@@ -115,8 +116,9 @@ TEST_F(MissReaderTest, UselessPredictionsCostLittleForEachMiss) {
   constexpr std::size_t kFileCount = 64;
   mount_files(std::vector<std::size_t>(kFileCount, 600 << 10));
   for (std::size_t index = 0; index < kFileCount; ++index) ASSERT_TRUE(read_range(index, 0, 4096));
-  EXPECT_LE(count_predicted_bytes(), ReadAheadPolicy::kInitialCreditBytes +
-                                         kFileCount * ReadAheadPolicy::kMaxCreditBytesPerMiss);
+  EXPECT_LE(count_predicted_bytes(),
+            ReadAheadPolicy::kInitialCreditBytes +
+                kFileCount * kLinkBytes / ReadAheadPolicy::kMissCreditDivisor);
 }
 
 TEST_F(MissReaderTest, EvictedPagesAreLeftToLookupsAndAreLocatedAgain) {
@@ -152,23 +154,42 @@ TEST(ReadAheadBuffer, EachKindKeepsItsNewestPagesWithinItsCapacity) {
   EXPECT_EQ(buffer.get_used_bytes(), 0U);
 }
 
-// Returns the estimate for a link whose reader loads 4 KiB, and as many more bytes as estimated.
-std::size_t estimate_link_bytes(Duration round_trip, double bytes_per_second) {
+using RoundTripModel = std::function<double(double byte_count)>;
+
+// Returns the estimate after misses that each load a share of the estimate ahead. `model` returns
+// the seconds of a round trip.
+double estimate_link_bytes(const RoundTripModel& model) {
   BandwidthDelayEstimator estimator;
-  for (int count = 0; count < 1000; ++count) {
-    const std::size_t byte_count = 4096 + (count % 4 == 0 ? 0 : estimator.get_bytes());
-    const std::chrono::duration<double> transfer(static_cast<double>(byte_count) /
-                                                 bytes_per_second);
-    estimator.record_round_trip(byte_count,
-                                round_trip + std::chrono::duration_cast<Duration>(transfer));
+  for (int count = 0; count < 2000; ++count) {
+    const std::size_t byte_count = count % 3 == 0 ? 4096 : kReadBytes + estimator.get_bytes() / 2;
+    const std::chrono::duration<double> duration(model(static_cast<double>(byte_count)));
+    estimator.record_round_trip(byte_count, std::chrono::duration_cast<Duration>(duration));
   }
-  return estimator.get_bytes();
+  return static_cast<double>(estimator.get_bytes());
 }
 
 TEST(BandwidthDelayEstimator, ApproachesTheProductOfEachLink) {
-  EXPECT_EQ(estimate_link_bytes(2300us, 500e6), BandwidthDelayEstimator::kMaxBytes);
-  EXPECT_NEAR(estimate_link_bytes(100us, 1e9), 100e3, 25e3);
-  EXPECT_NEAR(estimate_link_bytes(5ms, 10e6), 50e3, 25e3);
+  for (const auto& [round_trip_s, rate] :
+       {std::pair(2.3e-3, 500e6), std::pair(100e-6, 1e9), std::pair(5e-3, 10e6)}) {
+    const auto model = [fixed_s = round_trip_s, link_rate = rate](double byte_count) {
+      return fixed_s + byte_count / link_rate;
+    };
+    EXPECT_NEAR(estimate_link_bytes(model), round_trip_s * rate, round_trip_s * rate / 10);
+  }
+}
+
+TEST(BandwidthDelayEstimator, CountsTheWaitForBusyDevices) {
+  const auto model = [count = 0](double byte_count) mutable {
+    return (++count % 4 == 0 ? 34e-3 : 2e-3) + byte_count / 500e6;
+  };
+  EXPECT_NEAR(estimate_link_bytes(model), 5e6, 1e6);
+}
+
+TEST(BandwidthDelayEstimator, IgnoresTheBurstsOfASlowLink) {
+  const auto model = [count = 0](double byte_count) mutable {
+    return 200e-6 + byte_count / (++count % 20 == 0 ? 1e9 : 12e6);
+  };
+  EXPECT_LT(estimate_link_bytes(model), 16e3);
 }
 
 }  // namespace

@@ -207,8 +207,12 @@ Status read_located_pages(Session& session, std::span<LocatedRead> reads) {
   std::optional<SectionGuard> section(std::in_place, state.get_sections(),
                                       std::source_location::current());
   if (RACKPOOL_MUTANT(read_location_outside_section)) section.reset();
+  const TimePoint start_time = member.runtime.get_time();
   member.port.load_ranges_and_words(line_reads, loads);
   section.reset();
+  // A smaller budget would not have shortened a small section.
+  if (total_bytes >= SectionByteBudget::kMinBytes / 2)
+    member.section_byte_budget.record_section(total_bytes, start_time, member.runtime.get_time());
   // A revoked node's section protects nothing.
   if (!member.port.confirm_round_trips()) return member.make_fenced_error();
 

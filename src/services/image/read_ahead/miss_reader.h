@@ -28,9 +28,9 @@ struct Miss {
 // Thread-safe.
 class MissReader {
  public:
-  // `pool` must outlive it. See BandwidthDelayEstimator for `min_link_bytes`.
-  explicit MissReader(PoolAccess& pool, std::size_t min_link_bytes = 0)
-      : pool_(pool), locations_(pool), link_(min_link_bytes) {}
+  // `pool` must outlive it. `fixed_link_bytes` is for BandwidthDelayEstimator.
+  explicit MissReader(PoolAccess& pool, std::size_t fixed_link_bytes = 0)
+      : pool_(pool), locations_(pool), link_(fixed_link_bytes) {}
 
   // Answers what it can of `misses` in at most one round trip, and never waits for a rejoin. Only a
   // lookup can tell whether the pool has the pages of the others.

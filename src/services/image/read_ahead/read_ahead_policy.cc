@@ -6,33 +6,50 @@
 namespace rackpool::image {
 namespace {
 
-constexpr std::size_t kSamplesPerPeriod = 128;
+constexpr double kMaxSampleCount = 256;
+// A failover or a pause of the process says nothing about the next round trip.
+constexpr double kMaxDurationOverMean = 8;
+// One thread receives, verifies and copies at most about 2 GB/s.
+constexpr double kMinNsPerByte = 0.5;
+// While the sizes vary less than this, half of each duration is assumed to be fixed. The result is
+// then their mean, and the predictions make them vary.
+constexpr double kPriorBytesDeviation = 8 << 10;
+
 constexpr std::size_t kMaxCreditBytes = 32 << 20;
-constexpr std::size_t kMaxCreditBytesPerSavedRoundTrip = 512 << 10;
-constexpr std::size_t kMaxFirstWindowBytes = 512 << 10;
+constexpr std::size_t kMaxFirstWindowBytes = 2 << 20;
+constexpr std::size_t kMaxWindowBytes = 4 << 20;
 constexpr std::size_t kMaxNeighbourBytes = 128 << 10;
 
 }  // namespace
 
 void BandwidthDelayEstimator::record_round_trip(std::size_t byte_count, Duration duration) {
-  duration = std::max(duration, Duration(1));
+  double duration_ns = std::max(1.0, static_cast<double>(duration.count()));
+  const double bytes = std::max(1.0, static_cast<double>(byte_count));
   const std::scoped_lock lock(mutex_);
-  if (current_.sample_count == kSamplesPerPeriod) previous_ = std::exchange(current_, {});
-  ++current_.sample_count;
-  current_.min_duration = std::min(current_.min_duration, duration);
-  current_.max_bytes_per_ns =
-      std::max(current_.max_bytes_per_ns,
-               static_cast<double>(byte_count) / static_cast<double>(duration.count()));
+  if (sample_count_ != 0) {
+    duration_ns = std::min(
+        duration_ns, kMaxDurationOverMean * mean_duration_ns_ * std::max(1.0, bytes / mean_bytes_));
+  }
+  sample_count_ = std::min(sample_count_ + 1, kMaxSampleCount);
+  const double weight = 1 / sample_count_;
+  const double bytes_deviation = bytes - mean_bytes_;
+  const double duration_deviation = duration_ns - mean_duration_ns_;
+  mean_bytes_ += weight * bytes_deviation;
+  mean_duration_ns_ += weight * duration_deviation;
+  bytes_variance_ = (1 - weight) * (bytes_variance_ + weight * bytes_deviation * bytes_deviation);
+  covariance_ = (1 - weight) * (covariance_ + weight * bytes_deviation * duration_deviation);
 }
 
-// A transfer of the true product reaches half of the link's rate. Smaller ones raise the result
-// towards it, and larger ones to at most twice as much.
 std::size_t BandwidthDelayEstimator::get_bytes() const {
   const std::scoped_lock lock(mutex_);
-  const Duration duration = std::min(current_.min_duration, previous_.min_duration);
-  const double rate = std::max(current_.max_bytes_per_ns, previous_.max_bytes_per_ns);
-  return static_cast<std::size_t>(std::clamp(2 * rate * static_cast<double>(duration.count()),
-                                             static_cast<double>(min_bytes_), double{kMaxBytes}));
+  if (fixed_bytes_ != 0 || sample_count_ == 0) return fixed_bytes_;
+  constexpr double kPriorVariance = kPriorBytesDeviation * kPriorBytesDeviation;
+  const double prior_ns_per_byte = mean_duration_ns_ / mean_bytes_ / 2;
+  const double ns_per_byte =
+      std::max(kMinNsPerByte, (covariance_ + kPriorVariance * prior_ns_per_byte) /
+                                  (bytes_variance_ + kPriorVariance));
+  return static_cast<std::size_t>(
+      std::clamp(mean_duration_ns_ / ns_per_byte - mean_bytes_, 0.0, double{kMaxBytes}));
 }
 
 void ReadAheadPolicy::add_credit(std::size_t byte_count) {
@@ -46,16 +63,15 @@ void ReadAheadPolicy::spend_credit(std::size_t byte_count) {
 }
 
 void ReadAheadPolicy::record_saved_round_trip(std::size_t link_bytes) {
-  add_credit(std::min(link_bytes, kMaxCreditBytesPerSavedRoundTrip));
+  add_credit(link_bytes / 2);
 }
 
 void ReadAheadPolicy::record_miss(std::size_t link_bytes) {
-  add_credit(std::min(link_bytes / 8, kMaxCreditBytesPerMiss));
+  add_credit(link_bytes / kMissCreditDivisor);
 }
 
 std::size_t ReadAheadPolicy::choose_window_bytes(PageRange missed, std::size_t link_bytes) const {
   const std::scoped_lock lock(mutex_);
-  std::size_t bytes = std::min(link_bytes, kMaxFirstWindowBytes);
   const auto window = std::ranges::find_if(windows_, [&](const Window& earlier) {
     return earlier.bytes != 0 && earlier.pages.layer_index == missed.layer_index &&
            earlier.pages.begin <= missed.begin && missed.begin <= earlier.pages.end;
@@ -63,9 +79,9 @@ std::size_t ReadAheadPolicy::choose_window_bytes(PageRange missed, std::size_t l
   if (window != windows_.end()) {
     // Another thread is still loading that window.
     if (missed.end < window->pages.end) return 0;
-    bytes = std::min(2 * window->bytes, 2 * link_bytes);
-    return std::min(bytes, credit_bytes_);
+    return std::min({2 * window->bytes, 2 * link_bytes, kMaxWindowBytes, credit_bytes_});
   }
+  const std::size_t bytes = std::min(link_bytes / 2, kMaxFirstWindowBytes);
   // A part of a first window would seldom save a round trip, so the credit accumulates instead.
   return bytes <= credit_bytes_ ? bytes : 0;
 }
@@ -78,7 +94,7 @@ void ReadAheadPolicy::record_window(PageRange loaded, std::size_t window_bytes) 
 
 std::size_t ReadAheadPolicy::choose_neighbour_bytes(std::size_t link_bytes) const {
   const std::scoped_lock lock(mutex_);
-  return std::min({link_bytes, kMaxNeighbourBytes, credit_bytes_});
+  return std::min({link_bytes / 4, kMaxNeighbourBytes, credit_bytes_});
 }
 
 }  // namespace rackpool::image

@@ -10,29 +10,29 @@
 namespace rackpool::image {
 
 // Estimates the bytes that the link transfers in the fixed time of one round trip. Loading that
-// many more is worthwhile if it saves one. Thread-safe.
+// many more is worthwhile if it saves one. It fits a line to the durations of recent round trips:
+// their best values would overrate a link that is shaped by a token bucket, and underrate the wait
+// for a busy device. Thread-safe.
 class BandwidthDelayEstimator {
  public:
-  static constexpr std::size_t kMaxBytes = 1 << 20;
+  static constexpr std::size_t kMaxBytes = 8 << 20;
 
-  // A test sets `min_bytes` to kMaxBytes, so that no duration matters.
-  explicit BandwidthDelayEstimator(std::size_t min_bytes = 0) : min_bytes_(min_bytes) {}
+  // A test sets `fixed_bytes`, which is then the result whatever the durations are.
+  explicit BandwidthDelayEstimator(std::size_t fixed_bytes = 0) : fixed_bytes_(fixed_bytes) {}
 
   void record_round_trip(std::size_t byte_count, Duration duration);
+  // Zero before the first round trip.
   [[nodiscard]] std::size_t get_bytes() const;
 
  private:
-  // The best values of some round trips, which queueing and preemption do not change.
-  struct Period {
-    Duration min_duration = Duration::max();
-    double max_bytes_per_ns = 0;
-    std::size_t sample_count = 0;
-  };
-
-  const std::size_t min_bytes_;
+  const std::size_t fixed_bytes_;
   mutable std::mutex mutex_;
-  Period current_;
-  Period previous_;
+  // Exponentially weighted, with `sample_count_` as the inverse weight of the latest sample.
+  double sample_count_ = 0;
+  double mean_bytes_ = 0;
+  double mean_duration_ns_ = 0;
+  double bytes_variance_ = 0;
+  double covariance_ = 0;
 };
 
 // What the predictions for one chain have cost and saved. Predictions spend a credit of bytes,
@@ -42,7 +42,8 @@ class BandwidthDelayEstimator {
 class ReadAheadPolicy {
  public:
   static constexpr std::size_t kInitialCreditBytes = 4 << 20;
-  static constexpr std::size_t kMaxCreditBytesPerMiss = 32 << 10;
+  // A miss earns this fraction of `link_bytes`, and a saved round trip half.
+  static constexpr std::size_t kMissCreditDivisor = 32;
 
   // Consecutive pages of one file.
   struct PageRange {

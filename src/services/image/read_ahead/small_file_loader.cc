@@ -64,7 +64,7 @@ void SmallFileLoader::record_read(SmallFileProgress& progress, const FileTree& t
     burst = {};
   burst.miss_count += has_taken_round_trip ? 1 : 0;
   const bool has_begun = burst.miss_count >= progress.min_miss_count_;
-  // The estimate is twice the bytes of one round trip.
+  // The rest is left to the predictions of misses.
   if (has_taken_round_trip || has_begun) burst.credit_bytes += link_bytes / 2;
   if (!has_begun || burst.has_ended || burst.credit_bytes < kBatchBytes ||
       progress.task_count_ >= (burst.pages ? kMaxTaskCount : 1)) {
