@@ -5,6 +5,8 @@ import shutil
 
 import pytest
 
+from container_fixtures import (  # noqa: F401
+    create_registry, push_shell_image, requires_containers, run_shell)
 from rack_driver import EXIT_FULL, EXIT_OTHER, wait_until
 
 
@@ -128,5 +130,21 @@ def test_host_keeps_its_socket_after_a_new_host_joins_an_empty_pool(create_rack,
     host.run_command("leave")
     new_host.run_command("leave")
     assert start_host(node=0) == (0, socket)
+    host.run_command("down", reap_timeout=0)
+    host.assert_removed()
+
+
+@requires_containers
+def test_mount_survives_a_change_of_the_automatic_id(create_rack, pool, tmp_path, registry):
+    host = create_rack()
+    assert start_node(host, pool) == 0
+    image = push_shell_image(registry, {"file": b"contents"})
+    mount_path = host.mount_image(image)
+    host.run_command("fault", "kill")
+    replace_pool(pool, tmp_path)
+    assert start_node(create_rack(), pool) == 0
+    assert start_node(host, pool) == 1
+    assert (mount_path / "file").read_bytes() == b"contents"
+    assert run_shell(host, image, "cat /file") == "contents"
     host.run_command("down", reap_timeout=0)
     host.assert_removed()
