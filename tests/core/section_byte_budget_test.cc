@@ -25,7 +25,6 @@ class SectionByteBudgetTest : public testing::Test {
 
 TEST_F(SectionByteBudgetTest, DoublesAfterFastFullSections) {
   EXPECT_EQ(run_sections(4096, kFastDuration), kMebibyte);
-  EXPECT_EQ(run_sections(kMebibyte, 100ms), kMebibyte);
   for (const std::size_t expected : {2, 4, 8, 8})
     EXPECT_EQ(run_sections(get_bytes(), kFastDuration), expected * kMebibyte);
 }
@@ -35,6 +34,19 @@ TEST_F(SectionByteBudgetTest, HalvesAfterSlowSectionsAndRecoversAfterSmallOnes) 
     EXPECT_EQ(run_sections(4096, kSlowDuration), expected << 10);
   for (const std::size_t expected : {512, 1024, 1024})
     EXPECT_EQ(run_sections(4096, kFastDuration), expected << 10);
+}
+
+TEST_F(SectionByteBudgetTest, GrowsByAQuarterBetweenTheBounds) {
+  EXPECT_EQ(run_sections(4096, 100ms), kMebibyte);
+  EXPECT_EQ(run_sections(kMebibyte, 100ms), kMebibyte * 5 / 4);
+}
+
+TEST_F(SectionByteBudgetTest, VerySlowSectionHalvesItDespiteAnIncrease) {
+  const TimePoint start_time = now_;
+  EXPECT_EQ(run_sections(kMebibyte, kFastDuration), 2 * kMebibyte);
+  for (int count = 0; count < 2; ++count)
+    budget_.record_section(kMebibyte, start_time, start_time + 251ms);
+  EXPECT_EQ(get_bytes(), kMebibyte);
 }
 
 TEST_F(SectionByteBudgetTest, ConcurrentSectionsCauseOneChange) {

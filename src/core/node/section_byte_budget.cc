@@ -19,8 +19,14 @@ void SectionByteBudget::record_section(std::size_t byte_count, TimePoint start_t
   // Sections that overlap have met the same delay, and so cause only one change.
   if (start_time >= change_time_.load()) {
     if (is_slow) new_bytes = std::max(bytes / 2, kMinBytes);
-    if (duration < renew_deadline_ / 16) new_bytes = std::min(2 * bytes, kMaxBytes);
+    // Round trips alone can exceed the lower bound, and single delays would then only lower it.
+    const std::size_t increase = duration < renew_deadline_ / 16 ? bytes : bytes / 4;
+    if (!is_slow) new_bytes = std::min(bytes + increase, kMaxBytes);
   }
+  // No increase during such a section outweighs it.
+  if (duration > renew_deadline_ / 4 && start_time >= decrease_time_.load())
+    new_bytes = std::max(bytes / 2, kMinBytes);
+  if (new_bytes < bytes) decrease_time_.store(end_time);
   if (new_bytes != bytes) change_time_.store(end_time);
   bytes_.store(new_bytes);
   expiry_time_.store(end_time + renew_deadline_);

@@ -21,13 +21,15 @@ class SectionByteBudget {
   // because other nodes may have taken the network's capacity since.
   [[nodiscard]] std::size_t get_bytes(TimePoint now) const;
   // Records a section that ended at `end_time`. It doubles the budget if it transferred at least
-  // half of it in under `renew_deadline`/16, and halves it if it took over `renew_deadline`/8.
+  // half of it in under `renew_deadline`/16, halves it if it took over `renew_deadline`/8, and
+  // adds a quarter in between.
   void record_section(std::size_t byte_count, TimePoint start_time, TimePoint end_time);
 
  private:
   const Duration renew_deadline_;
   std::atomic<std::size_t> bytes_{kInitialBytes};
   std::atomic<TimePoint> change_time_{TimePoint::min()};
+  std::atomic<TimePoint> decrease_time_{TimePoint::min()};
   std::atomic<TimePoint> expiry_time_{TimePoint::min()};
 };
 

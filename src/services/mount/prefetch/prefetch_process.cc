@@ -32,8 +32,8 @@ constexpr std::size_t kMaxOpenRangeCount = 8;
 constexpr int kMaxNewRangeCount = 32;
 // The same bounds for a thread that requests whole ranges. A tree's threads together keep the
 // server's ReadAheadQueue supplied.
-constexpr std::size_t kMaxRequestedRangeCount = 256;
-constexpr off_t kMaxRequestedBytes = 12 << 20;
+constexpr std::size_t kMaxRequestedRangeCount = 512;
+constexpr off_t kMaxRequestedBytes = 24 << 20;
 // The kernel's largest read-ahead window. POSIX_FADV_SEQUENTIAL doubles it.
 constexpr off_t kWindowBytes = 128 << 10;
 // A miss after this many cached bytes starts the kernel's read-ahead, with one block more.

@@ -12,12 +12,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// While one batch transfers its data, the others load their buckets and headers, or reply.
-constexpr std::size_t kMaxThreadCount = 4;
+// While one batch transfers its data, the others wait for the slowest device of a round, or reply.
+constexpr std::size_t kMaxThreadCount = 8;
 constexpr std::size_t kMaxBatchReadCount = 512;
-// Beyond this many, a batch begins only if it is half full and fast sections have raised the
-// budget.
-constexpr std::size_t kBaseBatchCount = 2;
 // A batch that is less than half full waits for a gap between arrivals, or for the delay.
 constexpr Duration kArrivalGap = 150us;
 constexpr Duration kMaxBatchDelay = 2ms;
@@ -49,9 +46,9 @@ bool ReadAheadQueue::is_batch_half_full() const {
 }
 
 TimePoint ReadAheadQueue::compute_start_time() const {
-  const bool is_link_fast = byte_budget_ > kBaseBatchBytes;
   // The end of a running batch looks at the queue again.
-  if (running_batch_count_ >= kBaseBatchCount && !(is_link_fast && is_batch_half_full()))
+  if (running_batch_count_ >= kBaseBatchCount &&
+      !(running_batch_count_ < max_batch_count_ && is_batch_half_full()))
     return std::chrono::steady_clock::now() + kIdleTimeout;
   if (is_batch_half_full()) return TimePoint::min();
   return std::min(entries_.back().arrival_time + kArrivalGap,
@@ -96,7 +93,15 @@ void ReadAheadQueue::answer_batch(std::unique_lock<std::mutex>& lock,
   reads.clear();
 
   lock.lock();
-  byte_budget_ = byte_budget.value_or(byte_budget_);
+  if (byte_budget) {
+    // Each fast batch admits one more, so the count at most doubles in the time of a batch.
+    if (*byte_budget < kBaseBatchBytes) {
+      max_batch_count_ = std::max(max_batch_count_ / 2, kBaseBatchCount);
+    } else if (*byte_budget >= byte_budget_ && *byte_budget > kBaseBatchBytes) {
+      max_batch_count_ = std::min(max_batch_count_ + 1, kMaxThreadCount);
+    }
+    byte_budget_ = *byte_budget;
+  }
   --running_batch_count_;
 }
 
@@ -113,7 +118,7 @@ void ReadAheadQueue::run_thread() {
       answer_batch(lock, buffer);
     }
   }
-  --thread_count_;
+  if (--thread_count_ == 0) max_batch_count_ = kBaseBatchCount;
   state_changed_.notify_all();
 }
 

@@ -41,6 +41,9 @@ class ReadAheadQueue {
   [[nodiscard]] std::uint64_t get_batch_count() const { return batch_count_; }
 
  private:
+  // Beyond this many, a batch begins only if it is half full and `max_batch_count_` allows it.
+  static constexpr std::size_t kBaseBatchCount = 2;
+
   struct Entry {
     QueuedRead read;
     TimePoint arrival_time;
@@ -66,6 +69,7 @@ class ReadAheadQueue {
   std::size_t queued_bytes_ = 0;
   // As of the latest batch.
   std::size_t byte_budget_ = kBaseBatchBytes;
+  std::size_t max_batch_count_ = kBaseBatchCount;
   std::size_t running_batch_count_ = 0;
   bool is_stopping_ = false;
 };
