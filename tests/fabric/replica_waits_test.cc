@@ -5,6 +5,7 @@
 #include <functional>
 #include <thread>
 
+#include "core/fabric/shard/copy_window.h"
 #include "core/fabric/shard/record.h"
 #include "core/fabric/shard/shard_server.h"
 #include "core/pool/creation/shard_plan.h"
@@ -127,6 +128,34 @@ TEST_F(ReplicaWaitsTest, TailServesReadsDuringAMove) {
   ASSERT_TRUE(map_.begin_move(shard_, kTail.replica, kJoiner));
   publish_map();
   check_reads_during_copy(kTail);
+}
+
+TEST(CopyWindowTest, MoveFillsALongRoundTripButNoQueue) {
+  using namespace std::chrono_literals;
+  // Returns the greatest number of unacknowledged records after the start.
+  const auto measure_window = [](bool is_move, Duration latency, Duration transfer_duration) {
+    CopyWindow window(is_move);
+    std::deque<Duration> arrival_times;
+    Duration time{};
+    Duration link_idle_time{};
+    std::size_t max_record_count = 0;
+    for (std::uint64_t count = 0; count < 100; ++count) {
+      while (!window.is_full()) {
+        // The first record has only zeros, which are omitted.
+        link_idle_time = std::max(link_idle_time, time) + (count == 0 ? 0ms : transfer_duration);
+        arrival_times.push_back(link_idle_time + latency);
+        window.add_record(count + arrival_times.size(), time);
+      }
+      if (count >= 10) max_record_count = std::max(max_record_count, arrival_times.size());
+      time = arrival_times.front();
+      arrival_times.pop_front();
+      window.remove_records(count + 1, time);
+    }
+    return max_record_count;
+  };
+  EXPECT_EQ(measure_window(/*is_move=*/true, 100us, 1ms), 1);
+  EXPECT_EQ(measure_window(/*is_move=*/true, 2ms, 100us), CopyWindow::kMaxRecordCount);
+  EXPECT_EQ(measure_window(/*is_move=*/false, 100us, 1ms), CopyWindow::kMaxRecordCount);
 }
 
 // A system call under the replica's mutex would deadlock.

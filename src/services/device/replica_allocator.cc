@@ -1,5 +1,6 @@
 #include "services/device/replica_allocator.h"
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 
 namespace rackpool::device {
@@ -18,8 +19,8 @@ bool ReplicaAllocator::request_memory(const std::optional<ReplicaPlan>& plan, Du
 Result<ReplicaId> ReplicaAllocator::take_memory(const Consume& consume) {
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<Request> request = std::exchange(request_, nullptr);
-  RACKPOOL_ASSERT(request && request->result);
-  RACKPOOL_ASSIGN(memory, std::move(*request->result));
+  RACKPOOL_ASSERT(request != nullptr);
+  RACKPOOL_ASSIGN(memory, std::move(get_checked(request->result)));
   RACKPOOL_TRY(consume(request->replica, std::move(memory)));
   return request->replica;
 }
@@ -42,7 +43,7 @@ void ReplicaAllocator::run_request(const Allocate& allocate, Duration timeout,
 
 std::optional<ReplicaReport> ReplicaAllocator::find_allocated_replica() const {
   const std::lock_guard lock(mutex_);
-  if (!request_ || !request_->result || !*request_->result) return std::nullopt;
+  if (!request_ || !request_->result || !get_checked(request_->result)) return std::nullopt;
   return ReplicaReport{request_->plan.shard, request_->replica};
 }
 

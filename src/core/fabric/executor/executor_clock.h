@@ -58,6 +58,7 @@ class ExecutorClock {
   explicit ExecutorClock(Runtime& runtime, std::optional<PoolOffset> line_offset = std::nullopt);
 
   [[nodiscard]] const std::optional<PoolOffset>& get_line_offset() const { return line_offset_; }
+  [[nodiscard]] Runtime& get_runtime() const { return *runtime_; }
   // Whether it has a time, so that `advance_time` needs no `stored` line.
   [[nodiscard]] bool is_running() const { return line_.check != 0; }
   // For an executor that starts in a running rack. If `stored` is another host's, `advance_time`

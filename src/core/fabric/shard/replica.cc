@@ -3,9 +3,6 @@
 namespace rackpool::shard {
 namespace {
 
-// Every change waits behind these, so they are about a millisecond of a 4 Gbit/s network.
-constexpr std::size_t kMaxCopyRecordCount = 4;
-
 std::size_t write_status(ResponseBuffer& buffer, ResponseStatus status) {
   return write_response(buffer, get_value_bytes(ResponseHeader{status}));
 }
@@ -29,6 +26,7 @@ Replica::Replica(const ShardMap& map, DeviceTransport& transport, ShardId shard,
       id_(id),
       pool_id_(map.geometry.pool_id),
       transport_(transport),
+      runtime_(clock.get_runtime()),
       memory_(std::move(memory)),
       state_(map, shard, *memory_, clock),
       has_contents_(origin != ReplicaOrigin::empty),
@@ -183,13 +181,13 @@ void Replica::handle_acknowledgement(const Acknowledgement& acknowledgement) noe
   const std::scoped_lock lock(mutex_);
   if (!stream_ || acknowledgement.term != term_) return;
   confirmed_count_ = std::max(confirmed_count_, stream_->handle_acknowledgement(acknowledgement));
-  while (!copy_records_.empty() && copy_records_.front() <= stream_->get_acknowledged_count())
-    copy_records_.pop_front();
+  if (copy_window_.is_empty()) return;
+  copy_window_.remove_records(stream_->get_acknowledged_count(), runtime_.get_uptime());
   continue_copy();
 }
 
 void Replica::continue_copy() {
-  while (has_unsent_copy_parts_ && copy_records_.size() < kMaxCopyRecordCount) {
+  while (has_unsent_copy_parts_ && !copy_window_.is_full()) {
     begin_record();
     has_unsent_copy_parts_ = state_.add_copy_part();
     // Invariant 11 of shard_map.h.
@@ -198,7 +196,7 @@ void Replica::continue_copy() {
       publish_term();
     }
     if (!finish_record()) return;
-    copy_records_.push_back(send_record());
+    copy_window_.add_record(send_record(), runtime_.get_uptime());
   }
 }
 
@@ -232,7 +230,8 @@ void Replica::handle_tick() {
 std::optional<ReplicaStatus> Replica::get_status() {
   const std::scoped_lock lock(mutex_);
   if (has_ended_) return std::nullopt;
-  const bool is_acknowledged = copy_records_.empty() || RACKPOOL_MUTANT(report_unacknowledged_copy);
+  const bool is_acknowledged =
+      copy_window_.is_empty() || RACKPOOL_MUTANT(report_unacknowledged_copy);
   return ReplicaStatus{
       shard_, id_, term_,
       is_receiver_ ? has_contents_ : stream_ && !has_unsent_copy_parts_ && is_acknowledged};
@@ -254,7 +253,7 @@ void Replica::leave_term() {
   read_term_.store(0);
   publish_term();
   is_receiver_ = has_unsent_copy_parts_ = false;
-  copy_records_.clear();
+  copy_window_ = CopyWindow();
   if (stream_) stream_->refuse_waiting_requests();
 }
 
@@ -273,6 +272,7 @@ void Replica::update_stream(const ReplicaChain& chain) {
   stream_.emplace(transport_, next.device,
                   RequestHeader{RequestType::replicate, 0, shard_, pool_id_, term_});
   state_.begin_copy();
+  copy_window_ = CopyWindow(/*is_move=*/is_receiver_);
   has_unsent_copy_parts_ = true;
   continue_copy();
 }

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "core/fabric/shard/copy_window.h"
 #include "core/fabric/shard/record_stream.h"
 #include "core/fabric/shard/shard_state.h"
 
@@ -72,6 +73,7 @@ class Replica {
   const ReplicaId id_;
   const std::uint64_t pool_id_;
   DeviceTransport& transport_;
+  Runtime& runtime_;
   const std::unique_ptr<ReplicaMemory> memory_;
 
   // The terms in which this replica is the head, and in which it serves reads at once, or 0. Both
@@ -97,8 +99,7 @@ class Replica {
 
   // From a head to its tail, or from a tail to the joiner.
   std::optional<RecordStream> stream_;
-  // The numbers of the copy's records that are not acknowledged, in order.
-  std::deque<std::uint64_t> copy_records_;
+  CopyWindow copy_window_;
   bool has_unsent_copy_parts_ = false;
 
   // For the root's head: by node id, the value of `tick_count_` at its latest request.
