@@ -9,11 +9,16 @@ namespace rackpool {
 
 struct Member;
 
-// Whether a batch should trade processor time and memory for round trips: each load of `port` is a
-// message, and no open section of `sections` forbids an allocation. Mapped devices load directly.
-[[nodiscard]] inline bool is_message_batch(const Port& port, const SectionStack& sections) {
+// Whether each load of `port` is a message. Mapped devices load directly.
+[[nodiscard]] inline bool has_message_loads(const Port& port) {
   constexpr std::uint64_t kMinRoundTripBytes = 64 << 10;
-  return !sections.is_open() && port.get_round_trip_bytes() >= kMinRoundTripBytes;
+  return port.get_round_trip_bytes() >= kMinRoundTripBytes;
+}
+
+// Whether a batch should trade processor time and memory for round trips. An open section forbids
+// the allocations.
+[[nodiscard]] inline bool is_message_batch(const Port& port, const SectionStack& sections) {
+  return !sections.is_open() && has_message_loads(port);
 }
 
 // Returns how many bytes the next bulk transfer of `session` may have. It makes no round trip.

@@ -1,6 +1,7 @@
 #include "core/node/sealing_job.h"
 
 #include "core/membership/lease_timing.h"
+#include "core/node/bulk_call.h"
 #include "core/node/waiter_ranks.h"
 
 namespace rackpool {
@@ -8,16 +9,17 @@ namespace {
 
 // Closing a segment and claiming the next cost more than the put between them. The nodes of a large
 // rack pause for up to two leases between remote calls, or wait for the processors of a shared
-// host. So they keep their segments, unless an allocation waits or that could take over two thirds
-// of a tenant's quota. See journal/decisions/slow-networks.md and
-// journal/decisions/scheduling-policies.md.
+// host. Over TCP, the rounds of other calls separate a thread's puts. So they keep their segments,
+// unless an allocation waits or that could take over two thirds of a tenant's quota. See
+// journal/decisions/slow-networks.md and journal/decisions/scheduling-policies.md.
 Duration compute_max_idle_timeout(const Port& port, const Layout& layout) {
   const PoolParameters& parameters = layout.parameters;
   const std::uint64_t node_count = layout.get_node_count();
   const std::uint64_t quota_segment_count =
       layout.get_segment_count() * parameters.tenant_quota_percent / 100;
-  if (!is_large_rack(node_count) || node_count > quota_segment_count * 2 / 3)
-    return Duration::zero();
+  if (node_count > quota_segment_count * 2 / 3) return Duration::zero();
+  if (!is_large_rack(node_count))
+    return has_message_loads(port) ? parameters.renew_deadline : Duration::zero();
   return port.has_network_latency() ? 3 * parameters.lease_duration : parameters.renew_deadline;
 }
 
