@@ -90,6 +90,10 @@ class IndexReader {
   };
   [[nodiscard]] Prefix look_up_prefix(std::span<Lookup> lookups, Epoch epoch, std::size_t min_count,
                                       std::size_t max_bytes);
+  // Returns what `lookup_count` lookups would transfer, if they resemble the last prefix.
+  [[nodiscard]] std::size_t estimate_bytes(std::size_t lookup_count) const {
+    return std::min(lookup_count, kMaxRemoteBatchSize) * bytes_per_lookup_;
+  }
   void begin_trace() { trace_ = {}; }
   void end_trace();
   [[nodiscard]] const TransactionTrace& get_trace() const { return trace_; }
@@ -218,7 +222,7 @@ class IndexReader {
   std::array<std::uint32_t, kMaxLevelCount> level_scores_{};
 
   // What a lookup of the last prefix has transferred, on average.
-  std::size_t bytes_per_lookup_ = 4 * kLineBytes;
+  std::size_t bytes_per_lookup_ = 8 * kLineBytes;
 
   // Scratch for one batch. The vectors only grow.
   std::size_t reserved_count_ = 0;

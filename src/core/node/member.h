@@ -115,6 +115,8 @@ struct Member {
   ExpiryJob expiry{*this};
   // The first version sequence number that no session has reserved.
   std::atomic<std::uint64_t> next_sequence{1};
+  // Of all ByteReservations.
+  std::atomic<std::size_t> reserved_section_bytes{0};
   // The calls of `grow_index` in progress, whose segments the heap does not know.
   std::atomic<std::uint32_t> grower_count{0};
 

@@ -9,6 +9,7 @@
 #include "core/index/batch_validator.h"
 #include "core/node/access.h"
 #include "core/node/bulk_call.h"
+#include "core/node/byte_reservation.h"
 #include "core/node/retry_limit.h"
 #include "core/node/snapshot_reservation.h"
 
@@ -218,12 +219,14 @@ Status SessionState::erase_expired_keys(std::span<const Key> keys) {
 std::size_t SessionState::read_remote_section(std::span<Lookup> lookups, std::size_t min_count) {
   static_assert(SectionByteBudget::kMaxBytes <= IndexReader::kMaxRemoteBatchBytes);
   reader_.reserve_remote_scratch(lookups.size());
-  SectionByteBudget& budget = member_->section_byte_budget;
   const TimePoint start_time = member_->runtime.get_time();
+  // The margin covers the variation between batches.
+  const ByteReservation reservation(member_->section_byte_budget, member_->reserved_section_bytes,
+                                    reader_.estimate_bytes(lookups.size()) * 5 / 4, start_time);
   const SectionGuard section(sections_);
-  const IndexReader::Prefix prefix = reader_.look_up_prefix(
-      lookups, sections_.get_epoch(), min_count, budget.get_bytes(start_time));
-  budget.record_section(prefix.byte_count, start_time, member_->runtime.get_time());
+  const IndexReader::Prefix prefix =
+      reader_.look_up_prefix(lookups, sections_.get_epoch(), min_count, reservation.get_bytes());
+  reservation.record_section(prefix.byte_count, start_time, member_->runtime.get_time());
   return prefix.lookup_count;
 }
 

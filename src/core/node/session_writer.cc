@@ -6,6 +6,7 @@
 #include "core/index/bucket_check.h"
 #include "core/index/index_reader.h"
 #include "core/node/bulk_call.h"
+#include "core/node/byte_reservation.h"
 #include "core/node/member.h"
 #include "core/node/retry_limit.h"
 
@@ -59,6 +60,23 @@ bool needs_object(const Write& write) {
 // A group checks its conditions before its first commit.
 bool must_begin_group(const Write& write) { return write.follows_previous && write.expected; }
 
+struct GroupSize {
+  std::size_t write_count = 0;
+  std::uint64_t bytes = 0;
+};
+
+// Returns the first group of `writes` where each load is a message. It ends with the write that
+// reaches `max_bytes`.
+GroupSize find_message_group(std::span<const Write> writes, std::uint64_t max_bytes) {
+  GroupSize size;
+  for (const Write& write : writes.first(std::min(writes.size(), kMaxMessageGroupSize))) {
+    if (size.write_count != 0 && (size.bytes >= max_bytes || must_begin_group(write))) break;
+    ++size.write_count;
+    size.bytes += write.key.tenant.size() + write.key.name.size() + write.value.size();
+  }
+  return size;
+}
+
 // The allocator makes the same check for puts.
 Status check_writable(const Port& port) {
   if (port.get_shard_loss() == nullptr) [[likely]] {
@@ -83,6 +101,7 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
       counters_(*member.counters),
       runtime_(member.runtime),
       byte_budget_(member.section_byte_budget),
+      reserved_bytes_(member.reserved_section_bytes),
       index_(port_, layout_, member.runtime, member.clock, member.tuning.supersedes_writes,
              member.damage, member.insert_plan),
       objects_(port_, layout_, member.heap, allocator_, member.signals, member.next_sequence),
@@ -312,22 +331,15 @@ Status SessionWriter::put_batch(std::span<Write> writes) {
   return {};
 }
 
-std::size_t SessionWriter::prepare_message_group(std::span<const Write> writes,
-                                                 std::uint64_t max_bytes) {
+void SessionWriter::load_accounts(std::span<const Write> writes) {
   std::vector<TenantId> tenants;
   std::string_view previous_tenant;
-  std::size_t count = 0;
-  for (std::uint64_t total_bytes = 0;
-       count < std::min(writes.size(), kMaxMessageGroupSize) && total_bytes < max_bytes; ++count) {
-    const Write& write = writes[count];
-    if (count != 0 && must_begin_group(write)) break;
-    total_bytes += write.key.tenant.size() + write.key.name.size() + write.value.size();
+  for (const Write& write : writes) {
     if (is_valid_key(ObjectKind::value, write.key) &&
         std::exchange(previous_tenant, write.key.tenant) != write.key.tenant)
       tenants.push_back(get_tenant_id(layout_, write.key.tenant));
   }
   quota_.load_accounts(std::move(tenants));
-  return count;
 }
 
 std::size_t SessionWriter::put_group(std::span<Write> writes, BatchState& batch) {
@@ -336,9 +348,14 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, BatchState& batch)
       std::min(writes.size(), port_.is_direct() ? kDirectGroupSize : kMaxGroupSize);
   std::uint64_t max_bytes = kMaxGroupBytes;
   const bool sends_messages = writes.size() > 1 && is_message_batch(port_, sections_);
+  std::optional<ByteReservation> reservation;
   if (sends_messages) {
-    max_bytes = std::min(byte_budget_.get_bytes(runtime_.get_time()), kMaxMessageGroupBytes);
-    max_count = prepare_message_group(writes, max_bytes);
+    reservation.emplace(byte_budget_, reserved_bytes_,
+                        find_message_group(writes, kMaxMessageGroupBytes).bytes,
+                        runtime_.get_time());
+    max_bytes = std::max(max_bytes, reservation->get_bytes());
+    max_count = find_message_group(writes, max_bytes).write_count;
+    load_accounts(writes.first(max_count));
   }
   grow_to(publishes_, max_count);
   KeyHasher hasher(layout_, ObjectKind::value);

@@ -85,9 +85,8 @@ class SessionWriter {
 
   // Performs a non-empty prefix of `writes`, and returns its size.
   std::size_t put_group(std::span<Write> writes, BatchState& batch);
-  // Returns how many of the first `writes` a group of up to `max_bytes` takes where each load is a
-  // message, and loads their tenants' accounts.
-  std::size_t prepare_message_group(std::span<const Write> writes, std::uint64_t max_bytes);
+  // Loads the accounts of all tenants of `writes` in one round trip.
+  void load_accounts(std::span<const Write> writes);
   // Fails the publishes whose conditions are already false, and returns the others.
   std::span<Publish> remove_conflicts(std::span<Publish> publishes);
   // Charges and appends the first run of a group, which may wait.
@@ -122,6 +121,7 @@ class SessionWriter {
   SharedCounters& counters_;
   Runtime& runtime_;
   SectionByteBudget& byte_budget_;
+  std::atomic<std::size_t>& reserved_bytes_;
   IndexWriter index_;
   ObjectAppender objects_;
   Committer committer_;
