@@ -24,9 +24,10 @@ constexpr std::size_t kRemoteBatchBytes = 8 << 20;
 constexpr unsigned kRemoteBatchCount = 12;
 constexpr unsigned kMinRemoteBatchCount = 4;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
-// Over a network, the layers that one node loads share its link. So a further loader starts only
-// after about a tenth of the previous load, in which the other nodes of a rollout take other
-// layers.
+// The layers that one node loads share its link. If round trips take kMinSlowRoundTrip, a further
+// loader thus waits for a fraction of the previous load, in which the other nodes of a rollout take
+// the other layers.
+constexpr Duration kMinSlowRoundTrip = 1ms;
 constexpr Duration kLoaderDelayPerBlobByte = 1ns;
 constexpr Duration kMaxLoaderDelay = 250ms;
 // How long a load from another repository may make no progress before a waiter uses its own.
@@ -41,6 +42,14 @@ Result<T> add_layer_to_error(const ImageLayer& layer, Result<T> result) {
         concatenate("layer ", layer.blob.digest.to_string(), ": ", result.error().describe());
   }
   return result;
+}
+
+bool has_slow_round_trips(PoolAccess& pool) {
+  bool is_slow = false;
+  return pool.run_once([&](Session& session) {
+    is_slow = page_cache::is_link_congested(session, kMinSlowRoundTrip);
+    return Status{};
+  }) && is_slow;
 }
 
 }  // namespace
@@ -193,10 +202,12 @@ Status LayerProvider::load_layers(std::span<Job*> jobs, const ProgressCallback& 
     stop_source_.request_stop();
     return status;
   };
+  bool staggers_loaders = false;
   WorkerPool loaders(kMaxConcurrentLayerCount);
   std::vector<std::future<Status>> results;
   while (results.size() < std::min<std::size_t>(jobs.size(), kMaxConcurrentLayerCount)) {
-    if (!results.empty() && context_.pool.get_properties().has_network_latency) {
+    if (results.size() == 1) staggers_loaders = has_slow_round_trips(context_.pool);
+    if (staggers_loaders) {
       const std::uint64_t blob_bytes = jobs[results.size() - 1]->layer->blob.size;
       results.back().wait_for(
           kLoaderDelayPerBlobByte *
