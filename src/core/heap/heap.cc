@@ -16,7 +16,7 @@ constexpr std::uint64_t kRunStepCount = 4;
 
 Heap::OpenSegment* Heap::find_current_segment(Placement placement, std::uint64_t bytes) {
   for (OpenSegment& segment : segments_) {
-    if (segment.is_current && Placement(segment.get_kind(), segment.shard) == placement &&
+    if (segment.is_current && segment.placement == placement &&
         segment.cursor + bytes <= layout_.geometry.get_segment_bytes())
       return &segment;
   }
@@ -68,11 +68,10 @@ std::optional<std::uint64_t> Heap::find_uncommitted(SegmentId segment) const {
   return first;
 }
 
-void Heap::add_segment(const Segment& segment, ShardId shard) {
+void Heap::add_segment(const Segment& segment, Placement placement) {
   const std::lock_guard lock(segments_mutex_);
-  for (OpenSegment& other : segments_)
-    other.is_current &= other.get_kind() != segment.get_kind() || other.shard != shard;
-  segments_.push_back({segment, segment.permission.sealed_bytes, shard});
+  for (OpenSegment& other : segments_) other.is_current &= other.placement != placement;
+  segments_.push_back({segment, segment.permission.sealed_bytes, placement});
   record_activity();
 }
 

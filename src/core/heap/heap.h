@@ -30,15 +30,17 @@ namespace rackpool {
 
 class Heap;
 
-// The blocks that share an open segment. Pages with a `shard` have a single copy, if possible
-// there.
+// The blocks that share an open segment. Pages with a `shard` go there if possible, and have a
+// single copy unless `keeps_two_copies`.
 struct Placement {
-  Placement(ObjectKind kind, ShardId shard = kRootShard) : kind(kind), shard(shard) {}
+  Placement(ObjectKind kind, ShardId shard = kRootShard, bool keeps_two_copies = false)
+      : kind(kind), shard(shard), keeps_two_copies(keeps_two_copies) {}
 
   ObjectKind kind;
   ShardId shard;
+  bool keeps_two_copies;
 
-  [[nodiscard]] bool is_single_copy() const { return shard != kRootShard; }
+  [[nodiscard]] bool is_single_copy() const { return shard != kRootShard && !keeps_two_copies; }
   friend auto operator<=>(const Placement&, const Placement&) = default;
 };
 
@@ -169,8 +171,8 @@ class Heap {
   [[nodiscard]] std::atomic<std::uint64_t>& get_page_bytes_in_flight() {
     return page_bytes_in_flight_;
   }
-  // Appends objects of its kind and of `shard` to `segment` from now on.
-  void add_segment(const Segment& segment, ShardId shard = kRootShard);
+  // Appends the objects of `placement`, which has the segment's kind, to `segment` from now on.
+  void add_segment(const Segment& segment, Placement placement);
 
   [[nodiscard]] bool needs_sealing() const { return needs_sealing_.load(); }
   // Seals all that is written, reports the garbage, and closes the segments that are full or idle,
@@ -188,8 +190,7 @@ class Heap {
   struct OpenSegment : Segment {
     // The end of the reserved bytes.
     std::uint64_t cursor;
-    // Of its Placement.
-    ShardId shard;
+    Placement placement;
     // The end of the CommitWindow, or 0 before the first block.
     std::uint64_t window_end = 0;
     // The number of consecutive sealings that found nothing appended.

@@ -55,7 +55,7 @@ Result<std::uint64_t> Allocator::provide_tail(const AllocationRequest& request,
 // attempts of a node stay serial.
 bool Allocator::try_open_shard_segment(const AllocationRequest& request) {
   const Placement placement = request.get_placement();
-  if (!placement.is_single_copy() || port_.get_shard_loss() != nullptr) return false;
+  if (request.shard == kRootShard || port_.get_shard_loss() != nullptr) return false;
   const std::lock_guard shard_lock(
       shard_claim_mutexes_[to_integer(request.shard) % shard_claim_mutexes_.size()]);
   if (heap_.has_capacity(placement, request.bytes)) return true;
@@ -64,7 +64,8 @@ bool Allocator::try_open_shard_segment(const AllocationRequest& request) {
   const std::optional<SegmentId> id = std::exchange(last_segments_[placement], std::nullopt);
   lock.unlock();
   std::optional<Segment> segment;
-  if (id) segment = table_.reopen_segment(*id, kPageLabel, request.bytes, /*is_single_copy=*/true);
+  if (id)
+    segment = table_.reopen_segment(*id, kPageLabel, request.bytes, placement.is_single_copy());
   if (!segment) {
     Attempt attempt{request, 0, runtime_.get_time() + layout_.parameters.renew_deadline};
     attempt.request.claimed_segment = &segment.emplace();
@@ -292,7 +293,7 @@ Allocator::Shortage Allocator::add_segment(const AllocationRequest& request,
   if (request.kind == ObjectKind::page && segment.permission.sealed_bytes == 0)
     last_refusal_.reset();
   last_segments_[request.get_placement()] = segment.id;
-  heap_.add_segment(segment, request.shard);
+  heap_.add_segment(segment, request.get_placement());
   return Shortage::none;
 }
 
@@ -310,7 +311,7 @@ Allocator::Shortage Allocator::open_sampled_segment(const Attempt& attempt,
                                is_single_copy, attempt.deadline);
   };
   std::optional<Segment> segment;
-  if (is_single_copy) {
+  if (request.shard != kRootShard) {
     const std::shared_ptr<const ShardMap> map = port_.get_shard_map();
     segment =
         open_any(std::ranges::partition(estimate.get_sample(), [&](const SegmentState& state) {

@@ -27,10 +27,11 @@ struct AllocationRequest {
   Segment* claimed_segment = nullptr;
   // As in Placement.
   ShardId shard = kRootShard;
+  bool keeps_two_copies = false;
   // If set, a refusal is not counted, because the caller repeats the request with `may_wait`.
   bool will_be_repeated = false;
 
-  [[nodiscard]] Placement get_placement() const { return {kind, shard}; }
+  [[nodiscard]] Placement get_placement() const { return {kind, shard, keeps_two_copies}; }
 };
 
 // Thread-safe.
@@ -139,7 +140,7 @@ class Allocator {
   // Returns nullopt if it has opened a segment. `attempt_count` is that of `attempt_count_` before
   // the caller waited for `claim_mutex_`.
   std::optional<FailedAttempt> run_attempt(const Attempt& attempt, std::uint64_t attempt_count);
-  // Makes one attempt for single-copy pages, beside those for other shards. Returns whether the
+  // Makes one attempt for pages with a shard, beside those for other shards. Returns whether the
   // heap has room for `request`.
   bool try_open_shard_segment(const AllocationRequest& request);
   Shortage open_segment(const Attempt& attempt);

@@ -89,8 +89,10 @@ Result<std::size_t> ObjectAppender::append_pages(std::span<Publish> pages,
                             .bytes = page.commit.object.get_block_bytes(),
                             .may_wait = page_request.may_wait,
                             .will_be_repeated = page_request.will_be_repeated};
-  if (const auto map = hint ? port_.get_shard_map() : nullptr; hint && map)
+  if (const auto map = hint ? port_.get_shard_map() : nullptr; hint && map) {
     request.shard = select_page_shard(*map, *hint);
+    request.keeps_two_copies = page_request.keeps_two_copies;
+  }
   // A host can map a page only if its bytes start at a multiple of the processor's page size.
   if (layout_.parameters.pin_plane_count != 0 && page.header.is_large() &&
       request.bytes + kSealBytes <= layout_.geometry.get_segment_bytes()) {

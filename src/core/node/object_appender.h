@@ -36,7 +36,9 @@ struct PublishRun {
 };
 
 struct PageRequest {
+  // As in PageWrite.
   PlacementHint hint;
+  bool keeps_two_copies;
   // As in AllocationRequest.
   bool may_wait;
   bool will_be_repeated;

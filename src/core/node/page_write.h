@@ -13,6 +13,8 @@ struct PageWrite {
   Key key;
   Bytes bytes;
   PlacementHint hint;
+  // If set, `hint` selects only the device that serves the page.
+  bool keeps_two_copies = false;
   // Whether this write has stored the page, which otherwise was present. The error is `full`.
   Result<bool> result = false;
   // Of the page, if it is known.

@@ -48,13 +48,17 @@ Result<std::size_t> SessionWriter::insert_page_prefix(std::span<PageWrite* const
   std::size_t count = 0;
   for (std::size_t run_count = 0; count < publishes.size() && run_count < kMaxRunsPerCommit;
        ++run_count) {
-    const PlacementHint hint = writes[count]->hint;
+    const PageWrite& first = *writes[count];
+    const auto has_same_placement = [&](const PageWrite* write) {
+      return write->hint == first.hint && write->keeps_two_copies == first.keeps_two_copies;
+    };
     std::size_t end = count + 1;
-    while (bulk_call != nullptr && end < publishes.size() && writes[end]->hint == hint) ++end;
+    while (bulk_call != nullptr && end < publishes.size() && has_same_placement(writes[end])) ++end;
     const bool is_first = count == 0;
     const Result<std::size_t> run_size =
         objects_.append_pages(publishes.subspan(count, end - count),
-                              {.hint = hint,
+                              {.hint = first.hint,
+                               .keeps_two_copies = first.keeps_two_copies,
                                .may_wait = is_first && options.may_wait && !sections_.is_open(),
                                .will_be_repeated = !is_first,
                                .bulk_call = bulk_call});
@@ -78,9 +82,12 @@ Status SessionWriter::commit_pages(std::span<PageWrite* const> writes,
     inserts.push_back({{object.get_offset(), object.get_block_bytes()}, publish.commit.probe.hash});
   }
   page_usage_.report_inserts(inserts);
-  if (publishes.size() > 1) committer_.attempt_first_writes(publishes);
-  for (Publish& publish : publishes) {
-    Commit& commit = publish.commit;
+  for (std::size_t index = 0; index < publishes.size(); ++index) {
+    Commit& commit = publishes[index].commit;
+    // A race with another batch of the same pages leaves all undecided. It is usually over once
+    // the first is decided, so the others share an attempt again.
+    if (commit.outcome == Outcome::retry && index + 1 < publishes.size())
+      committer_.attempt_first_writes(publishes.subspan(index));
     if (commit.outcome == Outcome::retry) committer_.commit_one(commit);
     if (commit.outcome != Outcome::committed) objects_.discard_object(commit, commit.outcome);
   }

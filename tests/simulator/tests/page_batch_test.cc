@@ -1,6 +1,9 @@
 // Several threads of two nodes insert overlapping batches of pages, and one node crashes or leaves.
 #include "core/page_cache/page_batch.h"
 
+#include "core/base/checked_optional.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "simulator/campaign.h"
 #include "simulator/tests/scripted_rack.h"
 
@@ -105,6 +108,60 @@ TEST(PageBatch, PoolStaysConsistentAfterTheEndOfALoader) {
   };
   for (const FailedCase& failure : run_campaign({.case_count = 48}, run_case).failures)
     ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
+}
+
+// The simulated clock counts round trips.
+TEST(PageBatch, RacingInsertsOfTheSamePagesStayBatched) {
+  constexpr int kRacingPageCount = 200;
+  const Configuration configuration = make_configuration(2, 256, 16384);
+  run_rack(configuration, [&](World& world, Rack& rack) {
+    for (int delay_count = 0; delay_count < 8; ++delay_count) {
+      const Duration start_time = world.scheduler.get_time();
+      Duration end_time{};
+      for (const NodeId id : {NodeId{0}, NodeId{1}}) {
+        rack.start_application_task(rack.get_process(id), "loader", [&, id](Node& node) {
+          Session session = node.open_session().value();
+          std::deque<std::string> names;
+          std::vector<PageWrite> writes(kRacingPageCount);
+          for (PageWrite& write : writes)
+            write.key = {"", names.emplace_back(concatenate(delay_count, ' ', names.size()))};
+          if (id == NodeId{1})
+            world.scheduler.sleep_for(delay_count * configuration.schedule.round_trip / 2);
+          EXPECT_TRUE(page_cache::insert_pages(session, writes));
+          end_time = world.scheduler.get_time();
+        });
+      }
+      rack.wait_for_application_tasks();
+      EXPECT_LT((end_time - start_time) / configuration.schedule.round_trip, kRacingPageCount)
+          << delay_count;
+    }
+  });
+}
+
+TEST(PageBatch, HintSelectsTheShardOfPagesWithTwoCopies) {
+  Configuration configuration = make_configuration(1, 256, 1024);
+  configuration.device_count = 4;
+  configuration.has_single_copies = true;
+  run_rack(configuration, [](World& world, Rack& rack) {
+    world.wait_until([&] { return world.devices->is_settled(); }, "scenario",
+                     [] { return "the pool does not become redundant"; });
+    rack.run_on_node(NodeId{0}, [&](Node& node) {
+      Session session = node.open_session().value();
+      Member& member = detail::Access::get_state(session).get_member();
+      const std::array<std::string_view, 4> names{"a", "b", "c", "d"};
+      std::vector<PageWrite> writes(names.size());
+      for (std::uint64_t index = 0; index < names.size(); ++index)
+        writes[index] = {{"", names[index]}, {}, index / 2, /*keeps_two_copies=*/index % 2 == 0};
+      ASSERT_TRUE(page_cache::insert_pages(session, writes));
+      const std::shared_ptr<const ShardMap> map = member.port.get_shard_map();
+      for (const PageWrite& write : writes) {
+        const SegmentId segment = get_checked(write.segment);
+        EXPECT_EQ(find_shard(*map, world.layout.get_segment_offset(segment)),
+                  select_page_shard(*map, get_checked(write.hint)));
+        EXPECT_NE(member.segments.load_state(segment).is_single_copy(), write.keeps_two_copies);
+      }
+    });
+  });
 }
 
 // The simulated clock counts round trips. Each page needs a segment of its own.

@@ -121,6 +121,7 @@ class IndexOpener {
                        context_.count_registry_bytes(record_, append_bytes), control_.stop_token,
                        /*retries_mirrors=*/false)));
       std::vector<PageWrite> writes;
+      writes.reserve(page_names.size());
       for (std::size_t index = 0; index < page_names.size(); ++index)
         writes.push_back({make_shared_key(page_names[index]), get_page(index)});
       RACKPOOL_ASSIGN(refused_count, context_.pool.insert_pages(writes, report_progress));

@@ -16,6 +16,9 @@ namespace {
 constexpr std::size_t kTableThreadCount = 8;
 // These threads wait for round trips.
 constexpr std::size_t kRemoteTableThreadCount = 24;
+// All nodes of a rollout read a tree at once, so a large one is spread over devices.
+constexpr std::uint64_t kTreeBytesPerDevice = 2 << 20;
+constexpr std::uint64_t kMaxTreeDeviceCount = 12;
 constexpr std::uint64_t kMinTrimmedBytes = 64 << 20;
 constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(50);
 
@@ -48,9 +51,13 @@ struct TreeOpener {
       opened_layers.push_back(opened);
     }
     RACKPOOL_TRY(write_tables(opened_layers));
+    std::uint64_t tree_bytes = 0;
+    for (const std::size_t index : missing_indexes) tree_bytes += tables[index]->get_size();
+    const std::uint64_t device_count =
+        std::min(tree_bytes / kTreeBytesPerDevice, kMaxTreeDeviceCount);
     return run_for_tables(missing_indexes, transfer_thread_count,
                           [&](std::size_t index, const std::string& name) {
-                            return context.tables.publish_table(name, tables[index]);
+                            return context.tables.publish_table(name, tables[index], device_count);
                           });
   }
 

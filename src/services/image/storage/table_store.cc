@@ -18,9 +18,9 @@ namespace fs = std::filesystem;
 
 // Exceeds any table within the default limits, and bounds the work that a damaged head causes.
 constexpr std::uint64_t kMaxTableBytes = std::uint64_t{16} << 30;
-constexpr std::size_t kCopyBufferBytes = page_cache::kMaxPageBatchSize * kPageBytes;
-constexpr std::size_t kPublishBatchBytes = 64 * kPageBytes;
-constexpr std::size_t kPublishThreadCount = 4;
+// A table is copied to and from the pool in parts of this size.
+constexpr std::size_t kPartBytes = 16 * kPageBytes;
+constexpr std::size_t kPartThreadCount = 8;
 // Cached tables leave a tenth of the file system free, or this much.
 constexpr std::uint64_t kMaxReservedBytes = 1 << 30;
 
@@ -55,6 +55,8 @@ Status visit_pages(TableReader& table,
   }
   return {};
 }
+
+std::size_t count_parts(std::uint64_t size) { return (size + kPartBytes - 1) / kPartBytes; }
 
 std::string make_body_name(const std::string& name, std::uint64_t checksum, std::uint64_t offset) {
   return name + "/" + std::to_string(checksum) + "/" + std::to_string(offset / kPageBytes);
@@ -216,26 +218,29 @@ Result<TablePointer> TableStore::open_table(const std::string& name, int descrip
   return table;
 }
 
-Status TableStore::publish_table(const std::string& name, const TablePointer& table) {
+Status TableStore::publish_table(const std::string& name, const TablePointer& table,
+                                 std::uint64_t device_count) {
   const Head head{table->get_size(), table->get_checksum()};
   std::atomic<std::uint64_t> uncached_count = 0;
   const auto publish_batch = [&](std::size_t batch_index) -> Status {
-    const std::uint64_t start = batch_index * kPublishBatchBytes;
-    RACKPOOL_ASSIGN(part,
-                    table->read_range({start, std::min(kPublishBatchBytes, head.size - start)}));
+    const std::uint64_t start = batch_index * kPartBytes;
+    RACKPOOL_ASSIGN(part, table->read_range({start, std::min(kPartBytes, head.size - start)}));
     const Bytes bytes = part.get_bytes();
+    PlacementHint hint;
+    if (device_count > 1)
+      hint = to_integer(pool_.get_node_id()) + (head.checksum + batch_index) % device_count;
     std::deque<std::string> page_names;
     std::vector<PageWrite> writes;
     for (std::size_t offset = 0; offset < bytes.size(); offset += kPageBytes) {
       writes.push_back(
           {make_shared_key(
                page_names.emplace_back(make_body_name(name, head.checksum, start + offset))),
-           bytes.subspan(offset, std::min<std::size_t>(kPageBytes, bytes.size() - offset))});
+           bytes.subspan(offset, std::min<std::size_t>(kPageBytes, bytes.size() - offset)), hint,
+           /*keeps_two_copies=*/true});
     }
     return pool_.insert_pages(writes).map([&](std::uint64_t count) { uncached_count += count; });
   };
-  RACKPOOL_TRY(run_in_parallel((head.size + kPublishBatchBytes - 1) / kPublishBatchBytes,
-                               kPublishThreadCount, publish_batch));
+  RACKPOOL_TRY(run_in_parallel(count_parts(head.size), kPartThreadCount, publish_batch));
   if (uncached_count > 0) return {};
   return pool_.replace_page(make_shared_key(name), std::as_bytes(std::span(&head, 1)))
       .map([](bool) {});
@@ -290,23 +295,35 @@ Result<std::optional<TableStore::Head>> TableStore::read_head(const std::string&
 }
 
 Status TableStore::copy_from_pool(const std::string& name, const Head& head, int descriptor) {
-  std::vector<std::byte> buffer(std::min<std::uint64_t>(kCopyBufferBytes, head.size));
-  for (std::uint64_t start = 0; start < head.size; start += buffer.size()) {
-    const auto part = std::span(buffer).first(std::min(buffer.size(), head.size - start));
-    std::array<std::string, page_cache::kMaxPageBatchSize> page_names;
-    std::vector<Lookup> lookups;
-    for (std::size_t offset = 0; offset < part.size(); offset += kPageBytes) {
-      std::string& page_name = page_names[lookups.size()];
-      page_name = make_body_name(name, head.checksum, start + offset);
-      lookups.push_back(
-          {make_shared_key(page_name),
-           part.subspan(offset, std::min<std::size_t>(kPageBytes, part.size() - offset))});
-    }
-    RACKPOOL_TRY(pool_.look_up_pages(lookups, page_cache::PageAccess::read));
-    if (!std::ranges::all_of(lookups, is_page_hit)) return make_error(ErrorCode::not_found);
-    RACKPOOL_TRY(write_at_offset(descriptor, start, part));
+  const bool is_remote = pool_.get_properties().has_network_latency;
+  std::atomic<bool> has_failed = false;
+  const auto run_step = [&](std::size_t index) {
+    if (has_failed) return Status{};
+    if (is_remote) running_parts_.push(true);
+    Status status =
+        catch_exceptions([&] { return copy_part(name, head, index * kPartBytes, descriptor); });
+    if (is_remote) static_cast<void>(running_parts_.try_pop());
+    if (!status) has_failed = true;
+    return status;
+  };
+  return run_in_parallel(count_parts(head.size), is_remote ? kPartThreadCount : 1, run_step);
+}
+
+Status TableStore::copy_part(const std::string& name, const Head& head, std::uint64_t start,
+                             int descriptor) {
+  std::vector<std::byte> part(std::min<std::uint64_t>(kPartBytes, head.size - start));
+  std::array<std::string, kPartBytes / kPageBytes> page_names;
+  std::vector<Lookup> lookups;
+  for (std::size_t offset = 0; offset < part.size(); offset += kPageBytes) {
+    std::string& page_name = page_names[lookups.size()];
+    page_name = make_body_name(name, head.checksum, start + offset);
+    lookups.push_back(
+        {make_shared_key(page_name),
+         std::span(part).subspan(offset, std::min<std::size_t>(kPageBytes, part.size() - offset))});
   }
-  return {};
+  RACKPOOL_TRY(pool_.look_up_pages(lookups, page_cache::PageAccess::read));
+  if (!std::ranges::all_of(lookups, is_page_hit)) return make_error(ErrorCode::not_found);
+  return write_at_offset(descriptor, start, part);
 }
 
 Result<std::vector<std::string>> TableStore::list_page_names(const std::string& name) {

@@ -20,6 +20,7 @@
 
 #include "services/image/format/table_reader.h"
 #include "services/image/storage/pool_access.h"
+#include "services/support/channel.h"
 
 namespace rackpool::image {
 
@@ -47,8 +48,10 @@ class TableStore {
   // stored on disk.
   [[nodiscard]] Result<TablePointer> create_table_through_memory(
       const std::string& name, const std::function<Status(int)>& write_table);
-  // Copies `table` to the pool, as far as it fits.
-  [[nodiscard]] Status publish_table(const std::string& name, const TablePointer& table);
+  // Copies `table` to the pool, as far as it fits. Up to `device_count` devices then share the
+  // reads of this and the node's other tables, at the cost of a partly filled segment for each.
+  [[nodiscard]] Status publish_table(const std::string& name, const TablePointer& table,
+                                     std::uint64_t device_count = 1);
   // This and the next two return null for an absent table.
   [[nodiscard]] TablePointer find_on_disk(const std::string& name);
   // Returns the table from disk, or else copies it from the pool to disk.
@@ -102,11 +105,16 @@ class TableStore {
   [[nodiscard]] Result<std::optional<Head>> read_head(const std::string& name);
   // Fails with `not_found` if a page is absent.
   [[nodiscard]] Status copy_from_pool(const std::string& name, const Head& head, int descriptor);
+  [[nodiscard]] Status copy_part(const std::string& name, const Head& head, std::uint64_t start,
+                                 int descriptor);
 
   PoolAccess& pool_;
   const std::filesystem::path directory_;
   const std::uint64_t budget_bytes_;
   std::atomic<std::uint64_t> damaged_table_count_{0};
+  // An item for each part that the node is reading over a network. Its capacity bounds the bytes
+  // that its read sections wait for.
+  Channel<bool> running_parts_{16};
 
   // Also orders the renames and deletions in `directory_`.
   std::mutex mutex_;
