@@ -88,5 +88,50 @@ TEST(ReadAheadQueueTest, SmallReadsShareBatchesOfABoundedCount) {
   EXPECT_LE(statistics.batch_count, 2 + 8);
 }
 
+// The running batches wait until all reads are queued.
+class BlockedQueueTest : public testing::Test {
+ protected:
+  void submit_reads(const image::Chain* chain, std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index)
+      queue_->submit_read({chain, 0, 0, kMebibyte, [](const CachedRead&) {}});
+  }
+
+  // Returns the chain of each read that has had its lookup, in their order.
+  std::vector<const image::Chain*> finish_reads() {
+    submission_.set_value();
+    queue_.reset();
+    return chains_;
+  }
+
+  std::promise<void> submission_;
+  std::shared_future<void> is_submitted_ = submission_.get_future();
+  std::mutex mutex_;
+  std::vector<const image::Chain*> chains_;
+  std::unique_ptr<ReadAheadQueue> queue_ =
+      std::make_unique<ReadAheadQueue>([this](std::span<CachedRead> reads) {
+        is_submitted_.wait();
+        const std::scoped_lock lock(mutex_);
+        for (const CachedRead& read : reads) chains_.push_back(read.chain);
+        return std::optional(kMebibyte);
+      });
+};
+
+TEST_F(BlockedQueueTest, ChainsTakeTurns) {
+  // The queue only compares the address.
+  const auto* const other_chain = reinterpret_cast<const image::Chain*>(this);
+  submit_reads(nullptr, 100);
+  submit_reads(other_chain, 2);
+  const std::vector<const image::Chain*> chains = finish_reads();
+  ASSERT_EQ(chains.size(), 102);
+  // One of the two threads may be preempted with a read of `other_chain`.
+  EXPECT_LT(std::ranges::find(chains, other_chain) - chains.begin(), 8);
+}
+
+TEST_F(BlockedQueueTest, NoLookupBeginsAfterTheDeadline) {
+  submit_reads(nullptr, 100);
+  queue_->set_deadline(std::chrono::steady_clock::now());
+  EXPECT_LE(finish_reads().size(), 2);
+}
+
 }  // namespace
 }  // namespace rackpool::mount

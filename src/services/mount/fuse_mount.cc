@@ -34,6 +34,12 @@ Result<FileDescriptor> mount_device(const fs::path& mount_point) {
 
 }  // namespace
 
+// The channel waits for the queued read-ahead, which can take minutes on a slow link.
+FuseMount::~FuseMount() {
+  constexpr Duration kReadAheadTimeout = std::chrono::milliseconds(500);
+  file_system_.read_ahead_queue.set_deadline(std::chrono::steady_clock::now() + kReadAheadTimeout);
+}
+
 Status FuseMount::ensure_serving() {
   if (is_serving()) return ensure_keeper();
   const bool is_first_mount = ::mkdir(options_.directory.c_str(), 0700) == 0;

@@ -12,6 +12,8 @@ class FuseMount {
  public:
   FuseMount(const MountOptions& options, FileSystem& file_system)
       : options_(options), file_system_(file_system) {}
+  FuseMount(const FuseMount&) = delete;
+  ~FuseMount();
 
   [[nodiscard]] bool is_serving() const {
     return channel_ && !channel_->get_descriptors().is_aborted();

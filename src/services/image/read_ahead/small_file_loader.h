@@ -2,9 +2,9 @@
 // (journal/decisions/rollout-read-ahead.md).
 //
 // A program's small files take most of its round trips, and an image's smallest files few of its
-// bytes. So once a program has waited for many, each further one that it reads pays for as many
-// bytes as the link transfers in one round trip, and those go to the pages with the most files per
-// byte. They wait in the ReadAheadBuffer, so the start's trace still holds only what it reads.
+// bytes. So once a program has waited for many, each further one that it reads pays for half the
+// bytes that the link transfers in one round trip, and those go to the pages with the most files
+// per byte. They wait in the ReadAheadBuffer, so the start's trace still holds only what it reads.
 #pragma once
 
 #include "services/image/read_ahead/read_ahead_buffer.h"

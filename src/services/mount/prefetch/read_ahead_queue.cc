@@ -34,11 +34,24 @@ void ReadAheadQueue::submit_read(QueuedRead read) {
   const bool was_empty = entries_.empty();
   const bool was_half_full = is_batch_half_full();
   queued_bytes_ += read.size;
-  entries_.push_back({std::move(read), std::chrono::steady_clock::now()});
+  last_arrival_time_ = std::chrono::steady_clock::now();
+  if (was_empty) {
+    first_arrival_time_ = last_arrival_time_;
+    end_positions_.clear();
+  }
+  std::uint64_t& end_position = end_positions_[read.chain];
+  const std::uint64_t position = std::max(end_position, was_empty ? 0 : entries_.begin()->first);
+  end_position = position + read.size;
+  entries_.emplace(position, std::move(read));
   if (!was_empty && was_half_full == is_batch_half_full()) return;
   if (request_thread()) return;
   // The process is at its thread limit.
   for (std::vector<std::byte> buffer; !entries_.empty();) answer_batch(lock, buffer);
+}
+
+void ReadAheadQueue::set_deadline(TimePoint deadline) {
+  const std::scoped_lock lock(mutex_);
+  deadline_ = deadline;
 }
 
 bool ReadAheadQueue::is_batch_half_full() const {
@@ -51,8 +64,7 @@ TimePoint ReadAheadQueue::compute_start_time() const {
       !(running_batch_count_ < max_batch_count_ && is_batch_half_full()))
     return std::chrono::steady_clock::now() + kIdleTimeout;
   if (is_batch_half_full()) return TimePoint::min();
-  return std::min(entries_.back().arrival_time + kArrivalGap,
-                  entries_.front().arrival_time + kMaxBatchDelay);
+  return std::min(last_arrival_time_ + kArrivalGap, first_arrival_time_ + kMaxBatchDelay);
 }
 
 bool ReadAheadQueue::request_thread() {
@@ -71,14 +83,15 @@ void ReadAheadQueue::answer_batch(std::unique_lock<std::mutex>& lock,
   std::vector<QueuedRead> reads;
   std::size_t total_bytes = 0;
   do {
-    total_bytes += reads.emplace_back(std::move(entries_.front().read)).size;
-    entries_.pop_front();
+    total_bytes += reads.emplace_back(std::move(entries_.begin()->second)).size;
+    entries_.erase(entries_.begin());
   } while (!entries_.empty() && reads.size() < kMaxBatchReadCount &&
-           total_bytes + entries_.front().read.size <= byte_budget_);
+           total_bytes + entries_.begin()->second.size <= byte_budget_);
   queued_bytes_ -= total_bytes;
   ++running_batch_count_;
   ++batch_count_;
   if (!entries_.empty()) request_thread();
+  const bool is_late = std::chrono::steady_clock::now() >= deadline_;
   lock.unlock();
 
   if (buffer.size() < total_bytes) buffer = std::vector<std::byte>(std::bit_ceil(total_bytes));
@@ -87,7 +100,7 @@ void ReadAheadQueue::answer_batch(std::unique_lock<std::mutex>& lock,
     cached_reads.push_back({read.chain, {read.layer_index, read.offset, space.first(read.size)}});
     space = space.subspan(read.size);
   }
-  const std::optional<std::size_t> byte_budget = read_bulk_(cached_reads);
+  const std::optional<std::size_t> byte_budget = is_late ? std::nullopt : read_bulk_(cached_reads);
   for (std::size_t index = 0; index < reads.size(); ++index)
     reads[index].reply(cached_reads[index]);
   reads.clear();

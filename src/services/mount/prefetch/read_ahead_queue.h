@@ -6,8 +6,8 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
 
 #include "services/image/store.h"
@@ -36,6 +36,8 @@ class ReadAheadQueue {
   ~ReadAheadQueue();
 
   void submit_read(QueuedRead read);
+  // A read whose batch begins after `deadline` gets an incomplete result, without a lookup.
+  void set_deadline(TimePoint deadline);
   // Whether it has had a read recently.
   [[nodiscard]] bool is_active() const { return thread_count_ > 0; }
   [[nodiscard]] std::uint64_t get_batch_count() const { return batch_count_; }
@@ -43,11 +45,6 @@ class ReadAheadQueue {
  private:
   // Beyond this many, a batch begins only if it is half full and `max_batch_count_` allows it.
   static constexpr std::size_t kBaseBatchCount = 2;
-
-  struct Entry {
-    QueuedRead read;
-    TimePoint arrival_time;
-  };
 
   // The caller of these four holds `mutex_`.
   [[nodiscard]] bool is_batch_half_full() const;
@@ -65,7 +62,14 @@ class ReadAheadQueue {
   std::atomic<std::size_t> thread_count_ = 0;
   std::mutex mutex_;
   std::condition_variable state_changed_;
-  std::deque<Entry> entries_;
+  // By position, which counts the bytes of a read's own chain only. So chains take turns, and no
+  // replay waits for the whole queue of another.
+  std::multimap<std::uint64_t, QueuedRead> entries_;
+  // Since `entries_` was last empty.
+  std::map<const image::Chain*, std::uint64_t> end_positions_;
+  TimePoint first_arrival_time_;
+  TimePoint last_arrival_time_;
+  TimePoint deadline_ = TimePoint::max();
   std::size_t queued_bytes_ = 0;
   // As of the latest batch.
   std::size_t byte_budget_ = kBaseBatchBytes;
