@@ -72,9 +72,12 @@ DeviceConnection* get_connection(const Call& call) {
   return std::bit_cast<DeviceConnection*>(call.transport_word);
 }
 
-// An empty `load_words` waits for the tail, and a `get_map` is received only between other waits.
-bool is_single_hop_read(const Call& call) {
-  const auto header = shard::WireReader(call.request).read_value<shard::RequestHeader>();
+shard::RequestHeader read_header(const Call& call) {
+  return shard::WireReader(call.request).read_value<shard::RequestHeader>();
+}
+
+// An empty `load_words` waits for the tail.
+bool is_single_hop_read(const shard::RequestHeader& header) {
   return header.type == shard::RequestType::read_lines ||
          (header.type == shard::RequestType::load_words && header.entry_count != 0);
 }
@@ -277,8 +280,11 @@ class DeviceChannel final : public shard::Channel {
 
   // Only the lease lane's requests are all small.
   void record_round_trip(const Call& call, Duration duration, TimePoint now) {
+    const shard::RequestHeader header = read_header(call);
+    // It includes the join's handshake, or is received only between other waits.
+    if (header.type == shard::RequestType::get_map) return;
     if (paces_on_shared_delay_) {
-      if (is_single_hop_read(call))
+      if (is_single_hop_read(header))
         pacer_.record_delay(shared_delay_.record_round_trip(call.device, duration, now));
       return;
     }
