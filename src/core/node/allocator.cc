@@ -7,6 +7,9 @@ constexpr int kMaxLeaseCount = 5;
 // All nodes together claim at most 1 / kEstimateErrorDivisor of the pool on outdated estimates.
 constexpr std::uint64_t kEstimateErrorDivisor = 256;
 constexpr std::uint64_t kMaxEstimateReuseCount = 15;
+// A node keeps a segment this many times as long as it took to find it, and at most for a lease. On
+// slow links, segments would otherwise spend most of the time between two owners.
+constexpr int kTimeSliceFactor = 8;
 
 // The timeout covers the closing of other nodes' idle segments, their cleaning and a grace period.
 Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
@@ -125,8 +128,7 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
     const std::optional<FailedAttempt> failure = run_attempt(attempt, attempt_count);
     if (!failure) return {};
     const Shortage shortage = failure->shortage;
-    callbacks_.request_space(
-        {.is_for_values = is_value, .is_waiting = true, .lacks_memory = lacks_memory_});
+    request_space(request, /*is_waiting=*/true);
     const std::optional<Refusal> last_refusal = last_refusal_;
     const bool exceeds_stall_budget =
         !is_value && request.may_wait &&
@@ -216,10 +218,28 @@ std::optional<Allocator::FailedAttempt> Allocator::run_attempt(const Attempt& at
   return failed_attempt_;
 }
 
+void Allocator::request_space(const AllocationRequest& request, bool is_waiting) {
+  const bool is_value = request.kind == ObjectKind::value;
+  const bool has_overdue_waiters =
+      count_waiters(signals_.get_increase(Signal::pressure), kOverdueWaiterRank) != 0;
+  callbacks_.request_space(
+      {.is_for_values = is_value,
+       .is_waiting = is_waiting,
+       .lacks_memory = is_waiting && lacks_memory_,
+       .sufficient_tail_bytes = is_value && has_overdue_waiters
+                                    ? std::max(request.bytes, get_long_tail_bytes(layout_.geometry))
+                                    : 0});
+}
+
 void Allocator::record_waiters() {
   const std::uint64_t increase = signals_.get_increase(Signal::pressure);
   for (int rank = 0; rank < kWaiterRankCount && count_waiters(increase, rank) != 0; ++rank)
     waiter_epochs_[rank].store(membership_.get_sections().get_node_epoch());
+}
+
+bool Allocator::should_yield_segments() const {
+  return count_waiters(signals_.get_peer_increase(Signal::pressure), kOverdueWaiterRank) != 0 &&
+         runtime_.get_time() >= time_slice_end_.load();
 }
 
 // A waiter whose node renews less often than this one is missing from most polls.
@@ -247,7 +267,7 @@ bool Allocator::detect_peer_writes(std::span<const SegmentState> sample, std::ui
     partial_segments_.push_back(segment);
     const auto previous = std::ranges::lower_bound(previous_segments, segment.id, {}, &Segment::id);
     has_peer_write |= previous != previous_segments.end() && previous->id == segment.id &&
-                      previous->permission.sealed_bytes < permission.sealed_bytes &&
+                      previous->permission != permission &&
                       permission.sealed_bytes + bytes <= segment_bytes &&
                       permission.owner != port_.get_incarnation();
   }
@@ -257,7 +277,7 @@ bool Allocator::detect_peer_writes(std::span<const SegmentState> sample, std::ui
 Allocator::Shortage Allocator::open_segment(const Attempt& attempt) {
   const AllocationRequest& request = attempt.request;
   const auto id = std::exchange(last_segments_[request.get_placement()], std::nullopt);
-  if (id && count_older_waiters(attempt) == 0) {
+  if (id && (count_older_waiters(attempt) == 0 || runtime_.get_time() < time_slice_end_.load())) {
     if (const auto segment = table_.reopen_segment(*id, get_label(request.kind), request.bytes,
                                                    request.get_placement().is_single_copy()))
       return add_segment(request, *segment);
@@ -272,9 +292,17 @@ Allocator::Shortage Allocator::open_segment(const Attempt& attempt) {
   estimate_time_ = now;
   estimate_reuse_count_ = 0;
   Shortage shortage = open_sampled_segment(attempt, *estimate_);
-  if (shortage == Shortage::none) return shortage;
-  if (request.kind == ObjectKind::value && request.may_wait && shortage >= Shortage::value_limit &&
-      detect_peer_writes(estimate_->get_sample(), request.bytes)) {
+  if (shortage == Shortage::none) {
+    const TimePoint end_time = runtime_.get_time();
+    if (request.kind == ObjectKind::value) {
+      time_slice_end_.store(end_time + std::min(kTimeSliceFactor * (end_time - now),
+                                                layout_.parameters.lease_duration));
+    }
+    return shortage;
+  }
+  if (request.kind == ObjectKind::value && request.may_wait &&
+      detect_peer_writes(estimate_->get_sample(), request.bytes) &&
+      shortage >= Shortage::value_limit) {
     shortage =
         shortage == Shortage::value_limit ? Shortage::no_free_segment : Shortage::no_free_memory;
   }
@@ -329,12 +357,17 @@ Allocator::Shortage Allocator::open_sampled_segment(const Attempt& attempt,
     // Other nodes may have passed the first check at the same time.
     if (!RACKPOOL_MUTANT(skip_reserve_recheck))
       shortage = check_limits(request, estimate_space(estimate.get_seed()), 0);
-    if (shortage != Shortage::none) table_.free_segment(*std::exchange(segment, std::nullopt));
+    if (shortage != Shortage::none) {
+      table_.free_segment(*segment);
+      // They may all return their segments, so only the next attempt can show that the pool is
+      // full.
+      return Shortage::no_free_segment;
+    }
   } else if (is_new && !is_value) {
     page_usage_.initialize_segment(segment->id, estimate.estimate_page_segment_count());
   }
   if (!segment) return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
-  if (estimate.is_low()) callbacks_.request_space({.is_for_values = is_value});
+  if (estimate.is_low()) request_space(request, /*is_waiting=*/false);
   return add_segment(request, *segment);
 }
 

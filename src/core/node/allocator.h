@@ -54,6 +54,8 @@ class Allocator {
 
   // For the agent, after a poll in which Signal::pressure has risen.
   void record_waiters();
+  // Whether this node should close its open segments, because other nodes' waiters are overdue.
+  [[nodiscard]] bool should_yield_segments() const;
 
   // Lets this node's values use part of the reserve.
   void begin_import() { is_importing_.store(true); }
@@ -145,10 +147,11 @@ class Allocator {
   bool try_open_shard_segment(const AllocationRequest& request);
   Shortage open_segment(const Attempt& attempt);
   Shortage open_sampled_segment(const Attempt& attempt, SpaceEstimate& estimate);
+  void request_space(const AllocationRequest& request, bool is_waiting);
   // The number of the rack's waiters to which `attempt` must leave a segment.
   [[nodiscard]] std::uint64_t count_older_waiters(const Attempt& attempt) const;
-  // Returns whether another node has written to a segment of `sample` since the previous call, and
-  // has left room for `bytes`.
+  // Returns whether another node has opened or written to a segment of `sample` since the previous
+  // call, and has left room for `bytes`.
   bool detect_peer_writes(std::span<const SegmentState> sample, std::uint64_t bytes);
   Shortage add_segment(const AllocationRequest& request, const Segment& segment);
   // Returns why the request may not take a free segment, or `none`. `needed_count` is 0 if
@@ -179,6 +182,8 @@ class Allocator {
   std::array<Mutex, 32> shard_claim_mutexes_;
   // One thread claims at a time, so that a node's threads do not each take a segment.
   Mutex claim_mutex_;
+  // Until then, the node neither closes nor yields the value segment that its latest search found.
+  std::atomic<TimePoint> time_slice_end_{};
   // By rank: the epoch of the latest poll that showed a waiter of at least that rank, or 0.
   std::array<std::atomic<Epoch>, kWaiterRankCount> waiter_epochs_{};
   // Incremented under `claim_mutex_`, when an attempt begins.

@@ -57,6 +57,8 @@ void CleaningJob::request_space(SpaceDemand demand) {
     demand_.is_for_values |= demand.is_for_values;
     demand_.is_waiting |= demand.is_waiting;
     demand_.lacks_memory |= demand.lacks_memory;
+    demand_.sufficient_tail_bytes =
+        std::max(demand_.sufficient_tail_bytes, demand.sufficient_tail_bytes);
     credit_bytes_ = std::min(credit_bytes_ + kCreditSegmentCount * segment_bytes,
                              kMaxCreditSegmentCount * segment_bytes);
   }
@@ -229,8 +231,9 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
   {
     const std::lock_guard lock(mutex_);
     if (credit_bytes_ == 0) return false;
-    // A waiter repeats its request, so only the kind is kept.
-    demand = std::exchange(demand_, {.is_for_values = demand_.is_for_values});
+    // A waiter repeats its request, so only the kind and the size are kept.
+    demand = std::exchange(demand_, {.is_for_values = demand_.is_for_values,
+                                     .sufficient_tail_bytes = demand_.sufficient_tail_bytes});
     initial_credit_bytes = credit_bytes_;
   }
   port_.wait_for_admission(std::clamp<Duration>(cleaner.deadline - runtime_.get_time(), {},

@@ -2,7 +2,6 @@
 
 #include "core/membership/lease_timing.h"
 #include "core/node/bulk_call.h"
-#include "core/node/waiter_ranks.h"
 
 namespace rackpool {
 namespace {
@@ -26,12 +25,13 @@ Duration compute_max_idle_timeout(const Port& port, const Layout& layout) {
 }  // namespace
 
 SealingJob::SealingJob(Port& port, const Layout& layout, Runtime& runtime,
-                       const SignalBoard& signals, Heap& heap, TenantAccounts& accounts,
-                       PageUsage& page_usage, SharedCounters& counters)
+                       const SignalBoard& signals, const Allocator& allocator, Heap& heap,
+                       TenantAccounts& accounts, PageUsage& page_usage, SharedCounters& counters)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
       signals_(signals),
+      allocator_(allocator),
       heap_(heap),
       accounts_(accounts),
       page_usage_(page_usage),
@@ -88,7 +88,7 @@ Duration SealingJob::run_step() {
   next_time_ = now + interval;
   port_.register_thread();
   // A busy node would otherwise keep its segments, however long another node waits for one.
-  seal_heap(count_waiters(signals_.get_peer_increase(Signal::pressure), kOverdueWaiterRank) != 0);
+  seal_heap(allocator_.should_yield_segments());
   return Duration::zero();
 }
 

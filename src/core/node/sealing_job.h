@@ -5,6 +5,7 @@
 #include "core/base/worker.h"
 #include "core/heap/heap.h"
 #include "core/membership/signal_board.h"
+#include "core/node/allocator.h"
 #include "core/node/shared_counters.h"
 #include "core/quota/tenant_accounts.h"
 #include "core/reclamation/page_usage.h"
@@ -14,7 +15,8 @@ namespace rackpool {
 class SealingJob {
  public:
   SealingJob(Port& port, const Layout& layout, Runtime& runtime, const SignalBoard& signals,
-             Heap& heap, TenantAccounts& accounts, PageUsage& page_usage, SharedCounters& counters);
+             const Allocator& allocator, Heap& heap, TenantAccounts& accounts,
+             PageUsage& page_usage, SharedCounters& counters);
 
   void start(DueSegmentHandler on_segments_due);
   void stop() { worker_.stop(); }
@@ -36,6 +38,7 @@ class SealingJob {
   const Layout& layout_;
   Runtime& runtime_;
   const SignalBoard& signals_;
+  const Allocator& allocator_;
   Heap& heap_;
   TenantAccounts& accounts_;
   PageUsage& page_usage_;

@@ -150,6 +150,9 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
   std::vector<const SegmentState*> pages;
   for (const SegmentState& state : sample_) {
     if (!state.is_closed() || state.is_pinned) continue;
+    if (demand.sufficient_tail_bytes != 0 && holds_values(state) &&
+        state.get_tail_bytes(segment_bytes_) >= demand.sufficient_tail_bytes)
+      continue;
     const bool is_page = state.get_kind() == ObjectKind::page;
     if (is_claimed(state)) {
       evicted_count += is_page ? 1 : 0;

@@ -20,6 +20,8 @@ struct SpaceDemand {
   bool is_waiting = false;
   // It has found free segments, but no device has memory for them.
   bool lacks_memory = false;
+  // Unless it is 0, a segment with a tail of this size is no victim, because waiters can reopen it.
+  std::uint64_t sufficient_tail_bytes = 0;
 };
 
 class SpaceEstimate {

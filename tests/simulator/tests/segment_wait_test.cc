@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 constexpr std::uint8_t kLabel = get_label(ObjectKind::value);
 
 struct PutStatistics {
+  int saved_count = 0;
   int refused_count = 0;
   std::int64_t max_duration_ms = 0;
 };
@@ -26,7 +27,7 @@ void start_writer(World& world, Rack& rack, NodeId node_id, std::uint32_t key_in
           const Duration start_time = world.scheduler.get_time();
           const Result<Version> version = session.put({"tenant", std::to_string(key_index)}, {});
           EXPECT_TRUE(version || has_error(version, ErrorCode::full));
-          if (!version) ++statistics.refused_count;
+          ++(version ? statistics.saved_count : statistics.refused_count);
           statistics.max_duration_ms = std::max<std::int64_t>(
               statistics.max_duration_ms, (world.scheduler.get_time() - start_time) / 1ms);
           world.scheduler.sleep_for(interval);
@@ -76,6 +77,27 @@ TEST(SegmentWaitTest, OldestWaiterPrecedesFasterNodes) {
   EXPECT_EQ(fast_statistics.refused_count + slow_statistics.refused_count, 0);
   EXPECT_LE(fast_statistics.max_duration_ms, 2000);
   EXPECT_LE(slow_statistics.max_duration_ms, 2000);
+}
+
+// Each change of a segment's owner takes about ten round trips of 70 ms.
+TEST(SegmentWaitTest, SlowNodesThatOutnumberTheSegmentsKeepWriting) {
+  constexpr std::uint32_t kNodeCount = 80;
+  Configuration configuration = make_configuration(kNodeCount, 0, 1024);
+  configuration.pool.segment_bytes = 512 << 10;
+  configuration.pool.pool_bytes = 64 * configuration.pool.segment_bytes;
+  PutStatistics statistics;
+  run_rack(configuration, [&](World& world, Rack& rack) {
+    for (std::uint32_t index = 0; index < kNodeCount; ++index) {
+      RACKPOOL_ASSERT(world.pool.inject_fault(NodeId{index}, LinkFault::delay, 70ms));
+      start_writer(world, rack, NodeId{index}, index, 60ms, 24s, statistics);
+    }
+    world.scheduler.sleep_for(24s);
+    rack.wait_for_application_tasks();
+  });
+  EXPECT_EQ(statistics.refused_count, 0);
+  EXPECT_LE(statistics.max_duration_ms, 10'000);
+  // If each put needs a change of owner, the nodes save about 1,400 values.
+  EXPECT_GE(statistics.saved_count, 2400);
 }
 
 // Node 0 holds all segments, and each attempt of node 1 takes round trips of 100 ms.
