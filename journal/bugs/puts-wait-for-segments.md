@@ -1,7 +1,7 @@
 # Puts wait for segments when many nodes write
 
-**Found by** the model-run test of the limits, which diagnosed two failures of the release check of 0.3.0. **The fixes are open.** The tests are expected failures
-in `KnownProgressIssueTest`, in virtual time.
+**Found by** the model-run test of the limits, which diagnosed two failures of the release check of 0.3.0. **The fix** and its cost are in
+[the order of allocations](../decisions/order-of-allocations.md). The tests are `SegmentWaitTest`, in virtual time.
 
 ## J17: other nodes keep the open segments
 
@@ -9,8 +9,8 @@ in `KnownProgressIssueTest`, in virtual time.
 were free. One node with the same puts waited at most 0.14 s. Each writing node keeps its open segment until that is full or idle, whatever the pressure, and the
 others poll without a queue. The timeout is checked only between attempts, so a backoff, `wait_for_admission` and `help_cleaning` can each extend it.
 
-A build that closed its open segments at each sealing under `Signal::pressure` had a longest put of 0.5 s, no refusal, and 1.7 times the throughput. It had no
-other test. **Test:** `PutGetsASegmentWhileOtherNodesKeepTheirsOpen`.
+A build that closed its open segments at each sealing under `Signal::pressure` had a longest put of 0.5 s, no refusal, and 1.7 times the throughput.
+**Tests:** `PutGetsASegmentWhileOtherNodesKeepTheirsOpen`, `OldestWaiterPrecedesFasterNodes` and `SlowNodesThatOutnumberTheSegmentsKeepWriting`.
 
 ## S9: one attempt makes hundreds of round trips
 
@@ -21,4 +21,6 @@ put of the 320 nodes took 12.2 s.
 
 The false fences of that run are less well understood. One thread of normal priority serves all pipes of a device, without precedence for leases or a pacer. Two thirds of the
 clients' samples were the spin in `PipeChannel::wait`, and waiting links polled for the map 16,000 times a second. A build without the spin, with rarer polls and
-bounded claims completed 3.5 times the calls, but still fenced nodes. **Test:** `AllocationThatLosesEverySegmentEndsWithinFiveLeases`.
+bounded claims completed 3.5 times the calls, but still fenced nodes. [Leases on overloaded devices](../decisions/leases-on-overloaded-devices.md) has the changes for that.
+
+**Tests:** `AllocationThatLosesEverySegmentEndsWithinFiveLeases` and `PutsOfManyThreadsOnASlowLinkEndWithinFiveLeases`.
