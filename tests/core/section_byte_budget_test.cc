@@ -49,6 +49,15 @@ TEST_F(SectionByteBudgetTest, VerySlowSectionHalvesItDespiteAnIncrease) {
   EXPECT_EQ(get_bytes(), kMebibyte);
 }
 
+TEST_F(SectionByteBudgetTest, KeepsWhatARecentSectionHasTransferredInTime) {
+  run_sections(kMebibyte, kFastDuration);
+  EXPECT_EQ(run_sections(2 * kMebibyte, kFastDuration), 4 * kMebibyte);
+  // The confirmation lasts for 1 s.
+  for (int count = 0; count < 7; ++count)
+    EXPECT_EQ(run_sections(2 * kMebibyte, kSlowDuration), 2 * kMebibyte);
+  EXPECT_EQ(run_sections(2 * kMebibyte, kSlowDuration), kMebibyte);
+}
+
 TEST_F(SectionByteBudgetTest, ConcurrentSectionsCauseOneChange) {
   EXPECT_EQ(run_sections(kMebibyte, kFastDuration, 3), 2 * kMebibyte);
   EXPECT_EQ(run_sections(2 * kMebibyte, kSlowDuration, 3), kMebibyte);

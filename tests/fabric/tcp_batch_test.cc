@@ -1,9 +1,11 @@
 // The round trips of large batches of lookups and puts over TCP.
 #include <fstream>
+#include <list>
 
 #include "core/fabric/transport/tcp/credentials.h"
 #include "core/node/access.h"
 #include "core/node/bulk_call.h"
+#include "core/node/byte_reservation.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"
 #include "services/pool_process/pool_server.h"
@@ -96,6 +98,35 @@ TEST_F(TcpBatchTest, SectionEndsAtTheByteBudget) {
       ASSERT_EQ(keys.outputs[index].substr(0, 9), keys.values[index].substr(0, 8) + '?') << index;
   }
   EXPECT_EQ(get_section_byte_budget(get_session()), SectionByteBudget::kMaxBytes);
+}
+
+// Many threads that each took the whole budget would exceed the deadline of their sections.
+TEST_F(TcpBatchTest, SectionsShareTheByteBudget) {
+  KeySet keys(8192, 200);
+  ASSERT_THAT(get_session().put_batch(keys.writes), IsOk());
+  Member& member = detail::Access::get_state(get_session()).get_member();
+  const auto get_values = [&] { return get_session().get_batch(keys.lookups); };
+  ASSERT_TRUE(has_at_most_round_trips(14, get_values));
+  std::list<ByteReservation> reservations;
+  for (int thread = 0; thread < 32; ++thread) {
+    reservations.emplace_back(member.section_byte_budget, member.reserved_section_bytes, SIZE_MAX,
+                              member.runtime.get_time());
+  }
+  EXPECT_EQ(member.reserved_section_bytes.load(), 2 * get_section_byte_budget(get_session()));
+  // No increase of the budget then frees any bytes.
+  member.reserved_section_bytes += 2 * SectionByteBudget::kMaxBytes;
+  const std::uint64_t first_count = member.port.get_counters().round_trip_count;
+  ASSERT_THAT(get_values(), IsOk());
+  EXPECT_GE(member.port.get_counters().round_trip_count - first_count, 16);
+  EXPECT_TRUE(keys.outputs == keys.values);
+}
+
+TEST_F(TcpBatchTest, KeepsItsSegmentBetweenPuts) {
+  ASSERT_THAT(get_session().put({"tenant", "key"}, to_bytes("value")), IsOk());
+  // Without a timeout, the segment is closed after three sealings, or 100 ms.
+  std::this_thread::sleep_for(500ms);
+  Member& member = detail::Access::get_state(get_session()).get_member();
+  EXPECT_TRUE(member.heap.has_capacity(ObjectKind::value, kLineBytes));
 }
 
 TEST_F(TcpBatchTest, RepeatedLookupsEachGetTheirResult) {
