@@ -67,6 +67,15 @@ The first run had a worse network than the earlier one: five or six devices had 
   puts, and a claim takes several rounds. A waiting allocation still closes it at once.
 - **Concurrent batches share the budget** ([the bug](../bugs/concurrent-batches-fenced-their-node.md)).
 
+One machine reproduces the collapse when two of four devices are stopped for 10 to 90 ms and then run for 5 to 40 ms. With two clients of two threads, 14 ms of delay
+and a load average of 120, these changes and the budget's growth by quarters were measured only together:
+
+| | Before | After |
+|---|---|---|
+| Lookups/s | 45,100, 51,200, 45,100 | 72,700, 71,700, 67,600 |
+| Median batch of lookups, ms | 411, 269, 398 | 165, 141, 192 |
+| Median batch of puts, ms | 315, 309, 333 | 253, 260, 263 |
+
 The rate's ramp of 10 s was the joins: the clients' first calls ended in seconds 2 to 14, and no call took over 2 s.
 
 **What stands in the way** is the five rounds of a put: the objects, the buckets, the headers, the compare-exchanges through both members, and the winners
