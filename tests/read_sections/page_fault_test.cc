@@ -147,6 +147,19 @@ TEST_F(PageFaultTest, QuotaSampleInTheApplicationsSectionUsesResidentMemory) {
   }).join();
 }
 
+TEST(ThreadArena, PrefaultedBytesBeyondTheInitialSizeAreResident) {
+  std::jthread([] {
+    constexpr std::size_t kBytes = 2 * kMebibyte;
+    malloc_trim(0);
+    prefault_thread_arena();
+    prefault_thread_arena(kBytes);
+    const std::int64_t initial_count = count_page_faults();
+    const ArenaVector<std::byte> bytes(kBytes);
+    // It has 512 pages. The kernel may also migrate some meanwhile.
+    EXPECT_LT(count_page_faults() - initial_count, 32);
+  }).join();
+}
+
 // The child inherits the loader's lock in its locked state, and no thread that would unlock it.
 TEST_F(PageFaultTest, ChildJoinsAfterAForkWhileAnotherThreadHoldsTheLoadersLock) {
   ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte}), IsOk());

@@ -46,8 +46,8 @@ def wait_for_locations(rack, path):
 def test_misses_need_no_lookup_before_and_after_an_eviction(create_rack, registry, devices):
     rack = create_rack().start_nodes(2, transport="tcp", devices=devices, pool_size="128MiB")
     contents = mount_files(rack, registry)
-    for _ in range(2):
+    for is_evicted in (False, True):
+        if is_evicted:
+            evict_pages(rack, keeps_values=False)
         assert all(read_uncached(path) == content for path, content in contents.items())
         wait_for_locations(rack, next(iter(contents)))
-        evict_pages(rack, keeps_values=False)
-    assert all(read_uncached(path) == content for path, content in contents.items())

@@ -8,6 +8,8 @@ namespace {
 
 // The destructors of static and thread-local objects may use the library after the arena's end.
 constinit thread_local bool is_arena_destroyed = false;
+// Of the start of the arena. It is outside the class, because each `begin_read` checks it.
+constinit thread_local std::size_t resident_arena_bytes = 0;
 
 class Arena final : public std::pmr::memory_resource {
  public:
@@ -20,6 +22,15 @@ class Arena final : public std::pmr::memory_resource {
     resource_ = std::make_unique<std::pmr::monotonic_buffer_resource>(memory.get(), byte_count);
     memory_ = std::move(memory);
     byte_count_ = byte_count;
+    resident_arena_bytes = 0;
+  }
+
+  void prefault_bytes(std::size_t byte_count) {
+    constexpr std::size_t kMinPageBytes = 4096;
+    if (block_count_ != 0) return;
+    reserve_bytes(byte_count);
+    for (; resident_arena_bytes < byte_count; resident_arena_bytes += kMinPageBytes)
+      static_cast<volatile std::byte*>(memory_.get())[resident_arena_bytes] = std::byte{0};
   }
 
  private:
@@ -62,18 +73,10 @@ void reserve_thread_arena(std::size_t byte_count) {
     arena->reserve_bytes(byte_count);
 }
 
-void prefault_thread_arena() {
-#ifndef RACKPOOL_SIMULATION
-  constexpr std::size_t kPrefaultBytes = std::size_t{128} << 10;
-  constexpr std::size_t kMinPageBytes = 4096;
-  constinit thread_local bool is_prefaulted = false;
-  if (std::exchange(is_prefaulted, true)) return;
-  std::pmr::memory_resource& arena = *get_thread_arena();
-  void* const block = arena.allocate(kPrefaultBytes);
-  for (std::size_t position = 0; position < kPrefaultBytes; position += kMinPageBytes)
-    static_cast<volatile std::byte*>(block)[position] = std::byte{0};
-  arena.deallocate(block, kPrefaultBytes);
-#endif
+void prefault_thread_arena(std::size_t byte_count) {
+  if (byte_count <= resident_arena_bytes) return;
+  if (auto* const arena = dynamic_cast<Arena*>(get_thread_arena()))
+    arena->prefault_bytes(byte_count);
 }
 
 }  // namespace rackpool

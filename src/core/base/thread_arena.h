@@ -14,9 +14,9 @@ std::pmr::memory_resource* get_thread_arena();
 // Enlarges the calling thread's arena to `byte_count`, unless a block of it is in use.
 void reserve_thread_arena(std::size_t byte_count);
 
-// Makes the start of the calling thread's arena resident, as much as a sample of the segments uses.
-// A page fault can wait for the mmap lock too.
-void prefault_thread_arena();
+// Makes the first `byte_count` bytes of the calling thread's arena resident, by default as many as
+// a sample of the segments uses. A page fault can wait for the mmap lock too.
+void prefault_thread_arena(std::size_t byte_count = std::size_t{128} << 10);
 
 // For local variables only.
 template <typename T>

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/errors.h"
+#include "core/base/thread_arena.h"
 #include "core/node/access.h"
 #include "core/node/bulk_call.h"
 #include "core/node/session_state.h"
@@ -14,12 +15,20 @@ namespace {
 
 using detail::Access;
 
+// A link keeps the requests for `transfer_count` lines, ranges or words in the thread's arena.
+void prefault_requests(std::size_t transfer_count) {
+  prefault_thread_arena((std::size_t{128} << 10) + 256 * transfer_count);
+}
+
 // The words that tell which use of some segments is current. It allocates only in its constructor.
 class SegmentGenerations {
  public:
   SegmentGenerations(const Member& member, std::size_t max_slot_count) : member_(member) {
-    segments_.reserve(max_slot_count);
-    loads_.reserve(kLoadCount * max_slot_count);
+    // Unlike `reserve`, this makes the memory resident.
+    segments_.resize(max_slot_count);
+    segments_.clear();
+    loads_.resize(kLoadCount * max_slot_count);
+    loads_.clear();
   }
 
   // `slot` is in bounds.
@@ -147,6 +156,7 @@ Status locate_pages(Session& session, std::span<const Key> keys,
   std::vector<std::uint64_t> words(lines.size() * kWordsPerLine);
   std::vector<Slot> slots(keys.size());
   SegmentGenerations generations(member, keys.size());
+  prefault_requests(lines.size());
 
   std::optional<SectionGuard> section(std::in_place, state.get_sections(),
                                       std::source_location::current());
@@ -194,7 +204,8 @@ Status read_located_pages(Session& session, std::span<LocatedRead> reads) {
   }
   if (objects.empty()) return {};
   // No byte reaches an output before it is proved to be the page's.
-  const auto scratch = std::make_unique_for_overwrite<std::byte[]>(total_bytes);
+  // Zeroing makes the scratch resident: a page fault can wait until the node is fenced.
+  const auto scratch = std::make_unique<std::byte[]>(total_bytes);
   std::vector<LineRead> line_reads;
   for (std::byte* next = scratch.get(); ObjectLines & object : objects) {
     object.bytes = {next, object.get_loaded_bytes()};
@@ -202,6 +213,7 @@ Status read_located_pages(Session& session, std::span<LocatedRead> reads) {
     object.add_reads(line_reads);
   }
   const std::span loads = generations.plan_loads();
+  prefault_requests(line_reads.size() + loads.size());
 
   const LoadMonitor::Transfer transfer(member.load_monitor);
   std::optional<SectionGuard> section(std::in_place, state.get_sections(),
