@@ -130,6 +130,17 @@ TEST_F(ReplicaWaitsTest, TailServesReadsDuringAMove) {
   check_reads_during_copy(kTail);
 }
 
+TEST_F(ReplicaWaitsTest, PromotedTailReleasesFreeSegmentsBeforeItsRepair) {
+  complete_tail();
+  ASSERT_TRUE(map_.remove_member(shard_, kHead.replica));
+  publish_map();
+  int call_count = 0;
+  on_system_call_ = [&] { ++call_count; };
+  // It checks the record, and releases segment 0.
+  servers_[1].handle_tick();
+  EXPECT_EQ(call_count, 2);
+}
+
 TEST(CopyWindowTest, MoveFillsALongRoundTripButNoQueue) {
   using namespace std::chrono_literals;
   // Returns the greatest number of unacknowledged records after the start.

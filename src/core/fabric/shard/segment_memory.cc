@@ -49,6 +49,8 @@ bool SegmentMemory::is_marked(SegmentId segment) const {
 }
 
 void SegmentMemory::set_role(bool is_head, bool is_redundant) {
+  // Devices may share their memory, and the shortage of another one is not reported here.
+  if (std::exchange(is_tail_, !is_head) && is_head) next_segment_ = 0;
   is_head_ = is_head && map_.marks.exist();
   if (!std::exchange(omits_lines_, is_head_ && is_redundant) && omits_lines_) next_segment_ = 0;
 }

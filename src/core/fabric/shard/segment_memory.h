@@ -53,8 +53,8 @@ class SegmentMemory {
   [[nodiscard]] std::uint64_t count_released_bytes(PoolOffset offset) const;
   // Copies the lines at `offset`, which are in the pool, to `output`.
   void load_lines(PoolOffset offset, MutableBytes output) const;
-  // Continues to release free segments, and marked ones if it omits lines. A head does that when it
-  // begins to omit lines, and whenever its device lacks memory.
+  // Continues to release free segments, and marked ones if it omits lines. A replica does that when
+  // it succeeds its head or begins to omit lines, and whenever its device lacks memory.
   void release_next_segment(ReplicaLock& lock);
 
  private:
@@ -86,6 +86,7 @@ class SegmentMemory {
   const Device& device_;
   ReplicaMemory& memory_;
   bool is_head_ = false;
+  bool is_tail_ = false;
   bool omits_lines_ = false;
   // By segment id.
   std::vector<std::atomic<State>> states_;
