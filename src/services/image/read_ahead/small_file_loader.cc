@@ -138,7 +138,8 @@ Status SmallFileLoader::load_pages(std::span<const PageRecord> pages) {
   std::vector<std::unique_ptr<std::byte[]>> outputs;
   std::vector<Lookup> lookups;
   for (const PageRecord& page : pages) {
-    outputs.push_back(std::make_unique_for_overwrite<std::byte[]>(page.size));
+    // The zeroing takes the page faults, outside the read section.
+    outputs.push_back(std::make_unique<std::byte[]>(page.size));
     lookups.push_back({make_content_key(page.digest), {outputs.back().get(), page.size}});
   }
   RACKPOOL_TRY(pool_.run_once([&](Session& session) {
