@@ -13,3 +13,4 @@ functions loaded into untouched scratch, and built their requests in an untouche
 **Cost.** One more pass over the bytes of each miss, and 0.6 MiB for each of the two threads that find locations, for each index level.
 
 **Test.** `ThreadArena.PrefaultedBytesBeyondTheInitialSizeAreResident` covers the arena. No test counts the faults inside those sections.
+Three runs of the first case had no fence after the fix, but neither had two runs without it at a lower load, so the cause is not confirmed.
