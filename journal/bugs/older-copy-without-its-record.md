@@ -8,11 +8,8 @@
 - **Why another machine has no fix.** A cleanly stopped file must open on another machine. Take a machine without records and a file of
   generation N. In one history, that file is current; in another, generation N + 2 ran elsewhere after the copy was made. The machine holds the same
   bytes in both, so it accepts both or refuses both.
-- **Fix for the same machine.** A second reader found that this argument does not cover deleted records. A clean stop of a file on a disk now stores a hash of the machine id,
-  the host name, the records' directory and the file's path. A file with this machine's hash and no record is refused until `restore`. The hash uses the superblock's
-  `boot_id`, which was zero and unread in a clean file, so the format is the same.
-- **What the hash leaves out.** A moved file, because its record may be purged after 256 other pools. A snapshot, because its record is not durable, and a power
-  failure would then refuse a current one. A copy that 0.3.0 stopped.
-- **Cost.** After a loss of the records, a current file needs `restore` too.
-- **Tests.** `test_cleaning_of_temporary_files_keeps_the_records` and `test_older_copy_without_its_record_is_refused`;
-  `test_older_copy_is_refused_on_another_machine` is a strict expected failure.
+- **Failed attempt for the same machine.** A second reader found that this argument does not cover deleted records. A clean stop then stored a hash of the machine id,
+  the host name, the records' directory and the file's path, and a file with this machine's hash and no record was refused. That
+  [refused current pools](clean-pool-refused-without-its-record.md), and was reverted.
+- **Cost.** None.
+- **Tests.** `test_cleaning_of_temporary_files_keeps_the_records`; `test_older_copy_without_its_record_is_refused` is a strict expected failure.

@@ -11,8 +11,8 @@ import pytest
 
 import test_missing_pool
 from expected_failures import expect_promise, mark_known_issue
-from rack_driver import (EXIT_CORRUPT, EXIT_OTHER, Rack, is_running, list_processes, needs_root,
-                         wait_until)
+from rack_driver import (EXIT_CORRUPT, EXIT_OTHER, Rack, is_running, list_processes,
+                         needs_root, wait_until)
 from stored_files import Machine, copy_file, kill_pool_holder, zero_page
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
 from test_generation_records import create_stale_copy
@@ -161,31 +161,25 @@ def test_cleaning_of_temporary_files_keeps_the_records(create_rack, tmp_path, st
     rack.expect_error(EXIT_CORRUPT, "is stale", "list")
 
 
-@pytest.fixture(name="machine")
-def create_machine_with_id(tmp_path):
+def test_current_pool_file_opens_without_its_record(create_rack, tmp_path, state_directory):
+    """As after a reboot with /var/tmp on a tmpfs, or a restart of a service with PrivateTmp."""
     with closing(Machine(tmp_path / "machine")) as machine:
         (tmp_path / "machine-id").write_text(f"{uuid.uuid4().hex}\n")
         subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}", "mount", "--bind",
                         tmp_path / "machine-id", "/etc/machine-id"], check=True)
-        yield machine
-
-
-@pytest.fixture(name="rack_without_record")
-def create_older_copy_without_record(machine, create_rack, tmp_path, state_directory):
-    rack = Rack(create_rack().directory, machine.program)
-    replace_with_older_copy(rack, tmp_path)
-    shutil.rmtree(state_directory / "rackpool-generations-0")
-    return rack
-
-
-def test_older_copy_without_its_record_is_refused(rack_without_record, tmp_path):
-    rack_without_record.expect_error(EXIT_CORRUPT, "generation record is missing", "list")
-    rack_without_record.run_command("restore", tmp_path / "pool")
-    assert rack_without_record.run_command("list").stdout == b"key\n"
+        rack = Rack(create_rack().directory, machine.program)
+        save_value(rack, pool_file=tmp_path / "pool")
+        keep_pool(rack)
+        shutil.rmtree(state_directory / "rackpool-generations-0")
+        rack.start_nodes(1, "16MiB", None, pool_file=tmp_path / "pool")
+        assert rack.get_value("key") == b"saved"
+        rack.run_command("down")
 
 
 @mark_known_issue("The copy is identical to a current file from another machine.")
-def test_older_copy_is_refused_on_another_machine(rack_without_record, tmp_path):
-    (tmp_path / "machine-id").write_text(f"{uuid.uuid4().hex}\n")
-    expect_promise(rack_without_record.run_command("list", check=False).returncode == EXIT_CORRUPT,
+def test_older_copy_without_its_record_is_refused(create_rack, tmp_path, state_directory):
+    rack = create_rack()
+    replace_with_older_copy(rack, tmp_path)
+    shutil.rmtree(state_directory / "rackpool-generations-0")
+    expect_promise(rack.run_command("list", check=False).returncode == EXIT_CORRUPT,
                    "the older copy is served")

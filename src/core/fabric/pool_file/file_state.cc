@@ -44,21 +44,6 @@ Status verify_generation(const PoolFile& file, const Superblock& superblock) {
                   "used generation ", record.generation, " at ", record.pool_path));
 }
 
-// Without its record, a current file cannot be told from an older copy.
-Status verify_record_exists(const PoolFile& file, const Superblock& superblock) {
-  if (superblock.state != PoolFileState::clean || superblock.boot_id == BootId{}) return {};
-  const uid_t user_id = get_record_user(file.get_descriptor());
-  // A read can overlap the record's last write, which follows that of the superblock.
-  for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
-    RACKPOOL_ASSIGN(record, load_generation_record(user_id, superblock.instance_id));
-    if (record.generation != 0) return {};
-  }
-  if (superblock.boot_id != compute_record_location_id(user_id, file.get_real_path())) return {};
-  return make_restorable_error(file.get_path(),
-                               "may be an older copy: it was stopped on this machine, but its "
-                               "generation record is missing");
-}
-
 // A live writer compares the round counts itself.
 Status verify_session(const PoolFile& file, const Superblock& superblock) {
   RACKPOOL_ASSIGN(boot_id, read_boot_id());
@@ -96,7 +81,6 @@ Status verify_superblock(const PoolFile& file, const Superblock& superblock) {
   RACKPOOL_ASSIGN(replica, read_superblock(file, SuperblockCopy::trailer));
   if (replica != superblock)
     return make_restorable_error(file.get_path(), "is torn: the copies of its superblock differ");
-  RACKPOOL_TRY(verify_record_exists(file, superblock));
   return verify_generation(file, superblock);
 }
 

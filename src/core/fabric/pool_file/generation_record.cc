@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -10,12 +9,10 @@
 #include <array>
 #include <charconv>
 #include <chrono>
-#include <fstream>
 #include <set>
 #include <vector>
 
 #include "core/base/errors.h"
-#include "core/base/hash.h"
 #include "core/fabric/pool_file/record_directory.h"
 #include "core/fabric/pool_file/session_record.h"
 
@@ -40,14 +37,11 @@ struct StoredRecord {
   }
 };
 
-fs::path get_directory_path(uid_t user_id) {
+Result<RecordDirectory> open_directory(uid_t user_id, bool should_create) {
   const char* parent = secure_getenv("RACKPOOL_STATE_DIRECTORY");
   if (parent == nullptr || *parent == '\0') parent = user_id == 0 ? "/var/lib" : "/var/tmp";
-  return fs::path(parent) / concatenate("rackpool-generations-", user_id);
-}
-
-Result<RecordDirectory> open_directory(uid_t user_id, bool should_create) {
-  return RecordDirectory::open(get_directory_path(user_id), user_id, should_create);
+  return RecordDirectory::open(fs::path(parent) / concatenate("rackpool-generations-", user_id),
+                               user_id, should_create);
 }
 
 Result<GenerationRecord> read_record(const RecordDirectory& directory, std::uint64_t instance_id) {
@@ -111,18 +105,6 @@ Status store_generation_record(uid_t user_id, const GenerationRecord& record, bo
                     concatenate("cannot record the generation of pool file ", record.pool_path,
                                 " (RACKPOOL_STATE_DIRECTORY selects another directory): ",
                                 status.error().message));
-}
-
-// Cloned machines and containers can share a machine id, but seldom their name too.
-BootId compute_record_location_id(uid_t user_id, const fs::path& pool_path) {
-  BootId id{};
-  std::string machine_id;
-  if (utsname host{}; std::ifstream("/etc/machine-id") >> machine_id && uname(&host) == 0) {
-    const std::string location =
-        concatenate(machine_id, host.nodename, get_directory_path(user_id), pool_path);
-    std::to_chars(id.begin(), id.end(), hash_text(location, 0));
-  }
-  return id;
 }
 
 bool has_generation_record(uid_t user_id, const fs::path& pool_path, std::uint64_t pool_id) {

@@ -15,7 +15,6 @@
 #include <cstdint>
 #include <filesystem>
 
-#include "core/fabric/pool_file/superblock.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
@@ -38,10 +37,6 @@ struct GenerationRecord {
 // It overwrites an existing record in place, which needs no free space.
 [[nodiscard]] Status store_generation_record(uid_t user_id, const GenerationRecord& record,
                                              bool is_durable);
-// Identifies this machine, the directory of the user's records, and `pool_path`. A file that was
-// stopped with the same result had a durable record here. It is zero without a machine id.
-[[nodiscard]] BootId compute_record_location_id(uid_t user_id,
-                                                const std::filesystem::path& pool_path);
 // Whether a session of the pool `pool_id` has used the path `pool_path`, which has no symbolic
 // link.
 [[nodiscard]] bool has_generation_record(uid_t user_id, const std::filesystem::path& pool_path,

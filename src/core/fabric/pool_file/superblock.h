@@ -55,7 +55,6 @@ struct Superblock {
   std::uint64_t control_checksum = 0;
   // The user whose directory has the SessionRecord of a file in use.
   std::uint64_t user_id = 0;
-  // In a clean file, it is instead zero or the result of `compute_record_location_id`.
   BootId boot_id{};
   // 1 in a test's file whose holes no session allocates.
   std::uint64_t is_sparse = 0;

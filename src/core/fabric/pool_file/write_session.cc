@@ -208,11 +208,7 @@ Status WriteSession::end() {
   ++superblock_.generation;
   superblock_.state = PoolFileState::clean;
   superblock_.control_checksum = checksum;
-  // Only the record of a file on a disk survives a power failure.
-  const bool has_record = is_on_disk_ && load_generation_record(user_id_, superblock_.instance_id)
-                                                 .value_or(GenerationRecord{})
-                                                 .generation != 0;
-  superblock_.boot_id = has_record ? compute_record_location_id(user_id_, real_path_) : BootId{};
+  superblock_.boot_id = {};
   RACKPOOL_TRY(write_superblock(file_, superblock_));
   RACKPOOL_TRY(file_.synchronise());
   record_->remove();
