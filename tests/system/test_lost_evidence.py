@@ -11,13 +11,13 @@ import pytest
 
 import test_missing_pool
 from expected_failures import expect_promise, mark_known_issue
-from rack_driver import (EXIT_CORRUPT, EXIT_OTHER, Rack, is_running, list_processes,
+from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, Rack, is_running, list_processes,
                          needs_root, wait_until)
 from stored_files import Machine, copy_file, kill_pool_holder, zero_page
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
 from test_generation_records import create_stale_copy
 from test_kept_pool import (SNAPSHOT, assert_restarts_in_memory, crash_pool_process, keep_pool,
-                            list_session_pids, save_value)
+                            list_memory_pools, list_session_pids, save_value)
 from test_missing_pool import remove_shared_memory
 
 pytestmark = needs_root
@@ -68,6 +68,28 @@ def test_holder_saves_the_pool_without_a_command(unprivileged_rack, is_session_k
     remove_shared_memory(machine)
     keep_pool(rack)
     assert_restarts_in_memory(rack, machine, transport="tcp")
+
+
+@pytest.mark.parametrize("is_earlier_generation", [True, False], ids=["earlier", "same"])
+def test_holder_does_not_save_an_older_copy(unprivileged_rack, is_earlier_generation):
+    rack, machine = unprivileged_rack
+    save_value(rack, transport="tcp")
+    [pool_file] = list_memory_pools(machine)
+    older_copy = pool_file.read_bytes()
+    if is_earlier_generation:
+        keep_pool(rack)
+        rack.start_nodes(1, "16MiB", None, transport="tcp")
+    rack.put_value("key", b"newer")
+    crash_pool_process(rack)
+    with pool_file.open("r+b") as file:
+        file.write(older_copy)
+    rack.run_command("down", "--keep-pool", reap_timeout=0, check=False)
+    options = {"nodes": 1, "pool_size": "16MiB", "transport": "tcp"}
+    rack.expect_error(EXIT_CORRUPT, "is stale", "up", **options)
+    remove_shared_memory(machine)
+    wait_until(lambda: not list_holder_pids(machine))
+    assert not (rack.directory / SNAPSHOT).exists()
+    rack.expect_error(EXIT_NOT_FOUND, "was deleted with its values", "up", **options)
 
 
 @mark_known_issue("No process is left that could copy the memory.")

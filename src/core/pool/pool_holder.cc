@@ -13,6 +13,7 @@
 #include "core/base/parallel.h"
 #include "core/base/units.h"
 #include "core/base/waiting.h"
+#include "core/fabric/pool_file/generation_record.h"
 #include "core/fabric/pool_file/pool_snapshot.h"
 #include "core/fabric/pool_file/session_record.h"
 #include "core/fabric/pool_file/write_session.h"
@@ -79,11 +80,13 @@ class MemoryPoolHolder {
 
   // `socket` becomes readable at the writer's end.
   void hold_pool(FileDescriptor& socket) {
+    cache_session_state();
     const off_t position = register_holder(directory_, socket);
     const auto has_successor = [&] {
       return is_locked(directory_, position + 1, kUnboundedLength);
     };
     while (!wait_until_readable(socket, kPollInterval)) {
+      cache_session_state();
       if (!has_successor()) respond_to_request();
     }
     bool is_stopping = false;
@@ -114,23 +117,30 @@ class MemoryPoolHolder {
     }
   }
 
-  // logind deletes the session record with the pool file.
+  // logind deletes the session record with the pool file. The cached generation never decreases.
   void cache_session_state() {
-    const Result<SessionState> state = read_superblock(file_).and_then([](const auto& superblock) {
-      return SessionRecord::load_state(get_session_user(superblock), superblock.instance_id);
-    });
-    if (state && state->generation != 0) session_state_ = *state;
+    const Result<Superblock> superblock = read_superblock(file_);
+    if (!superblock) return;
+    // The writer may begin the next generation and be killed between two calls.
+    if (!superblock->is_in_use() && superblock->generation >= session_state_.generation)
+      session_state_ = {.generation = superblock->generation + 1};
+    const Result<SessionState> state =
+        SessionRecord::load_state(get_session_user(*superblock), superblock->instance_id);
+    if (state && state->generation >= session_state_.generation) session_state_ = *state;
   }
 
-  // The file has been open since before its session, so its memory cannot have been replaced.
+  // An older copy may have overwritten the file. It gets no record, so its verification fails.
   [[nodiscard]] Status restore_session_record() const {
     RACKPOOL_ASSIGN(superblock, read_superblock(file_));
+    RACKPOOL_ASSIGN(
+        generation_record,
+        load_generation_record(get_record_user(file_.get_descriptor()), superblock.instance_id));
+    if (superblock.generation != session_state_.generation ||
+        superblock.generation < generation_record.generation)
+      return {};
     RACKPOOL_ASSIGN(record,
                     SessionRecord::open(get_session_user(superblock), superblock.instance_id));
-    if (record->get_state().generation != 0) return {};
-    record->get_state() = session_state_.generation == superblock.generation
-                              ? session_state_
-                              : SessionState{.generation = superblock.generation};
+    if (record->get_state().generation == 0) record->get_state() = session_state_;
     return {};
   }
 
