@@ -49,7 +49,9 @@ Real processes on five cores of a shared machine with a load average of 100 to 3
 | Without steps 4 and 5 | 1,986 | 146 | 11.6 s |
 | **All steps** | 8,224 | 8 | 10.6 s |
 
+With 32 nodes in a pool that was 86% full, `c5dace37` refused a put after 10.3 s. With all steps, the longest of 35,036 puts took 1.5 s, and none was refused.
+
 ## Costs
 
-Fairness costs a third of the puts in that case, because segments change their owners. A pool without overdue waiters behaves as before. A put inside a read section cannot wait, so it can be refused
+Fairness costs a third of the puts of the 320 nodes, because segments change their owners. A pool without overdue waiters behaves as before. A put inside a read section cannot wait, so it can be refused
 after its node has closed a segment for a waiter. The order applies to one sample of the segment table, so in a pool of over 512 segments it needs proportionally more waiters to take effect.
