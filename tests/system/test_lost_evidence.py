@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import uuid
 from contextlib import closing, suppress
 
@@ -111,6 +112,20 @@ def test_restarts_and_down_leave_no_holder(unprivileged_rack):
     rack.run_command("down", reap_timeout=0)
     wait_until(lambda: not list_session_pids(machine))
     rack.assert_removed()
+
+
+def test_down_waits_until_the_holder_has_released_the_memory(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack, transport="tcp")
+    crash_pool_process(rack)
+    [holder_pid] = list_holder_pids(machine)
+    os.kill(holder_pid, signal.SIGSTOP)
+    timer = threading.Timer(1, os.kill, (holder_pid, signal.SIGCONT))
+    timer.start()
+    rack.run_command("down", reap_timeout=0)
+    used_bytes = shutil.disk_usage(f"/proc/{machine.process.pid}/root/dev/shm").used
+    timer.join()
+    assert used_bytes < 1 << 20
 
 
 def lose_writes_unseen(disk, rack, pool_file, kill_executor):

@@ -28,6 +28,7 @@ using namespace std::chrono_literals;
 
 constexpr const char* kHolderName = "pool-holder";
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kExitTimeout = 5s;
 
 // Shared locks of the snapshot directory, which need no free space. A caller holds kRequestLock
 // until the newest holder has attempted a save and taken kResponseLock, after kFailureLock if the
@@ -86,6 +87,7 @@ class MemoryPoolHolder {
       return is_locked(directory_, position + 1, kUnboundedLength);
     };
     while (!wait_until_readable(socket, kPollInterval)) {
+      if (writer_.is_directory_deleted()) return;
       cache_session_state();
       if (!has_successor()) respond_to_request();
     }
@@ -178,8 +180,11 @@ class MemoryPoolHolder {
 };
 
 void hold_memory_pool(const fs::path& path, FileDescriptor& socket) {
-  if (std::optional<SnapshotWriter> writer = SnapshotWriter::open(path).value_or(std::nullopt))
-    MemoryPoolHolder(std::move(*writer)).hold_pool(socket);
+  std::optional<SnapshotWriter> writer = SnapshotWriter::open(path).value_or(std::nullopt);
+  if (!writer) return;
+  // Keeps the holder's lock until the pool file is closed.
+  const FileDescriptor directory(dup(writer->get_directory().descriptor.get()));
+  MemoryPoolHolder(std::move(*writer)).hold_pool(socket);
 }
 
 // Linux reports a failed write-back to each description that was open at the time. After the
@@ -280,6 +285,13 @@ Status save_held_pool(const fs::path& snapshot_directory) {
                   kHolderName, ", which cannot save them in ", snapshot_directory, ", where ",
                   format_size(fs::space(snapshot_directory, error).available),
                   " are available; free some space, and repeat the command"));
+}
+
+void wait_for_memory_holders(const ProcessLocalDescriptor& snapshot_directory) {
+  const TimePoint deadline = get_system_runtime().get_time() + kExitTimeout;
+  Backoff backoff(get_system_runtime(), 1ms, 10ms);
+  while (has_holder(snapshot_directory.get()) && get_system_runtime().get_time() < deadline)
+    backoff.sleep();
 }
 
 bool has_disk_holder(const fs::path& directory) {

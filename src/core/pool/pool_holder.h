@@ -40,6 +40,10 @@ class PoolHolder {
 // `snapshot_directory`, unless the pool is in use. After a failure the holder still has the values.
 [[nodiscard]] Status save_held_pool(const std::filesystem::path& snapshot_directory);
 
+// Waits until the holders of a pool in memory have closed its file, for a few seconds at most.
+// `snapshot_directory` was opened before its removal, which makes them exit.
+void wait_for_memory_holders(const ProcessLocalDescriptor& snapshot_directory);
+
 // Whether a holder of a file on a disk, whose `path` was in `directory`, still has to record
 // errors.
 [[nodiscard]] bool has_disk_holder(const std::filesystem::path& directory);

@@ -10,7 +10,9 @@
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/base/snapshot_names.h"
 #include "core/base/units.h"
+#include "core/pool/pool_holder.h"
 #include "core/pool/stored_pool.h"
 #include "services/container/container.h"
 #include "services/daemon/client.h"
@@ -196,6 +198,8 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   // The last writer synchronises the file at its exit. SIGKILL does not interrupt that, so with
   // many dirty pages it would exceed kSignalTimeout.
   write_back_pool(rack.directory / "pool");
+  const auto snapshot_directory =
+      ProcessLocalDescriptor::open(rack.directory / kSnapshotDirectoryPath, O_RDONLY | O_DIRECTORY);
   Status removal = options.keeps_pool ? Status{} : remove_kept_pool(rack);
   if (!options.keeps_pool) ::unlink(rack.get_host_file().c_str());
   // Nodes need the pool process in order to leave.
@@ -232,6 +236,7 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   std::ranges::move(device_processes, std::back_inserter(processes));
   if (!options.keeps_pool) {
     wait_for_device_locks(rack);
+    wait_for_memory_holders(snapshot_directory);
     RACKPOOL_TRY(remove_memory_pool(rack.directory));
   }
   Status persistence = end_abandoned_session(rack);

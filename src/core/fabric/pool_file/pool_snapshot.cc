@@ -143,6 +143,10 @@ Result<std::optional<SnapshotWriter>> SnapshotWriter::open(const fs::path& path)
 
 bool SnapshotWriter::is_file_deleted() const { return is_deleted(file_.get_descriptor()); }
 
+bool SnapshotWriter::is_directory_deleted() const {
+  return is_deleted(directory_.descriptor.get());
+}
+
 bool SnapshotWriter::has_snapshot(const Superblock& superblock) const {
   const Result<PoolFile> existing = PoolFile::open_unverified(directory_.path / kSnapshotName);
   return existing && read_superblock(*existing) == superblock;
@@ -150,7 +154,7 @@ bool SnapshotWriter::has_snapshot(const Superblock& superblock) const {
 
 bool SnapshotWriter::needs_snapshot() const {
   const Result<Superblock> superblock = read_superblock(file_);
-  return !is_deleted(directory_.descriptor.get()) && superblock && !has_snapshot(*superblock);
+  return !is_directory_deleted() && superblock && !has_snapshot(*superblock);
 }
 
 Status SnapshotWriter::save_snapshot() const {

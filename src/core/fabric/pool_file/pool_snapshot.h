@@ -34,6 +34,7 @@ class SnapshotWriter {
   [[nodiscard]] const PoolFile& get_file() const { return file_; }
   [[nodiscard]] const SnapshotDirectory& get_directory() const { return directory_; }
   [[nodiscard]] bool is_file_deleted() const;
+  [[nodiscard]] bool is_directory_deleted() const;
   // False once the pool has been given up, or the directory has the snapshot of its current state.
   [[nodiscard]] bool needs_snapshot() const;
 
