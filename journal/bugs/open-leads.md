@@ -107,3 +107,5 @@ designed, and so were those for the rest of [D5](restored-etcd-beside-a-silent-d
 - At load averages above 100, idle racks replaced their etcd members again and again.
 - At such loads, `test_one_host_migrates_a_device_whose_hosts_have_all_stopped` once saw both hosts refused. The cause is unknown.
   `test_waiting_reads_of_many_threads_block_no_other_tenant` twice missed its 30 s of preparation; alone, it takes as long as with 0.3.0.
+- A `down` that keeps nothing also forgets the directory of a host with an automatic id. If the host then gets another id, containerd's configuration names a
+  socket that no longer exists, until `containerd-config` is run again. It repeats with two hosts; no fix was tried, and it has no test.
