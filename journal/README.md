@@ -32,6 +32,16 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [What `is_redundant` needs from disks and etcd](decisions/device-health.md)
 - [Devices with less memory than two full copies](decisions/device-memory.md)
 - [Which map may take a device's replicas](decisions/map-lineage.md)
+- [Batched page inserts, and the rest of a pull's round trips](decisions/batched-page-inserts.md)
+- [Index batches over TCP](decisions/index-batches-over-tcp.md)
+- [Leases on overloaded devices](decisions/leases-on-overloaded-devices.md)
+- [The main job in fewer rounds](decisions/main-job-in-fewer-rounds.md)
+- [Misses over a network](decisions/misses.md)
+- [The order of allocations that wait for a segment](decisions/order-of-allocations.md)
+- [A second process holds the pool file](decisions/pool-holder.md)
+- [A replay over a network](decisions/replay-batches.md)
+- [The misses of a rollout](decisions/rollout-read-ahead.md)
+- [No failover, lease or read section waits for work that grows with the pool](decisions/waits-of-large-pools.md)
 
 ### Bugs
 
@@ -105,8 +115,18 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [An executor's successor accepts an overwrite of an unsealed value](bugs/successor-forgets-written-lines.md)
 - [The error of `up` about etcd quoted an unrelated log line](bugs/up-omitted-the-etcd-error.md)
 - [Waits that grow with the size of the pool](bugs/waits-that-grow-with-the-pool.md)
-- [`is_redundant` is true beside a failed link between devices, and the next failure stops the pool (open, S22)](bugs/redundant-beside-failed-link.md)
+- [`is_redundant` is true beside a failed link between devices, and the next failure stops the pool](bugs/redundant-beside-failed-link.md)
 - [A slow name lookup of a dead device fenced healthy nodes](bugs/unresolved-device-name-fences-nodes.md)
+- [A cleanly stopped pool file was refused after its generation record was lost](bugs/clean-pool-refused-without-its-record.md)
+- [Concurrent large batches fenced their node](bugs/concurrent-batches-fenced-their-node.md)
+- [`down` returned while the holder still had the pool's memory](bugs/down-returned-before-the-holder.md)
+- [A grown rack renewed its leases on each tick](bugs/grown-rack-renewed-on-each-tick.md)
+- [A replay that met a fence or lost pages left single misses (I17)](bugs/interrupted-replay.md)
+- [Page faults in the sections of page locations](bugs/page-faults-in-location-sections.md)
+- [A promoted tail kept the memory that its own repair needed](bugs/promoted-tail-kept-free-segments.md)
+- [Quarantined hosts can hold the cleaning reserve](bugs/quarantine-holds-the-cleaning-reserve.md)
+- [Three slow starts discarded an image's trace (J32)](bugs/slow-starts-discard-the-trace.md)
+- [Writers took the cleaners' reserve of device memory, and puts failed as `full` beside garbage](bugs/writers-took-the-cleaning-reserve.md)
 
 ## Leases and fences
 
@@ -339,7 +359,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Stopping `rackpool-pool.service` while its process is dead saves no snapshot](bugs/stop-of-a-dead-pool-unit-saves-no-snapshot.md)
 - [A failed write-back left no evidence after a kill of the executor (partly open, D3)](bugs/write-error-that-no-process-saw.md)
 - [An application that saw `nodes/` without `pool.snapshot` was accepted, and its writes were not saved](bugs/partial-volume-serves-old-snapshot.md)
-- [After a logout, `down --keep-pool` beside a full disk destroys a user's pool (open, D7)](bugs/stop-after-logout-hides-full-disk.md)
+- [After a logout, `down --keep-pool` beside a full disk destroys a user's pool](bugs/stop-after-logout-hides-full-disk.md)
+- [The holder saved an older copy of a pool at a logout](bugs/holder-saved-an-older-copy.md)
 
 ## The native back end and its hosts
 

@@ -107,5 +107,29 @@ designed, and so were those for the rest of [D5](restored-etcd-beside-a-silent-d
 - At load averages above 100, idle racks replaced their etcd members again and again.
 - At such loads, `test_one_host_migrates_a_device_whose_hosts_have_all_stopped` once saw both hosts refused. The cause is unknown.
   `test_waiting_reads_of_many_threads_block_no_other_tenant` twice missed its 30 s of preparation; alone, it takes as long as with 0.3.0.
-- A `down` that keeps nothing also forgets the directory of a host with an automatic id. If the host then gets another id, containerd's configuration names a
-  socket that no longer exists, until `containerd-config` is run again. It repeats with two hosts; no fix was tried, and it has no test.
+
+## From the work on round trips and waits
+
+**Leads**
+- Seen: two of 120 pooled starts on separate machines took 28 and 33 s without much steal time, and batches of lookups ran at a tenth of their rate for 8 s beside one stalled device.
+- Seen: under device faults and load, a large `put_batch` took 27 s, and 21 s before the changes in a lighter run. One `device add` timed out after a cut during a drain.
+- Seen: a returning device's share moved one shard twice. One unfaulted node counted a read failure during a device's partition, although its digest was right.
+- Seen once each at loads near 200: both cases of `test_fourth_voter_is_removed_after_a_cancelled_drain`, and `test_waiting_reads_of_many_threads_block_no_other_tenant`.
+- A put with an expiry takes 0.6 to 1.0 ms instead of 0.5 to 0.7 on three TCP devices; two of six runs took 2 to 3 ms. `INCR` showed no loss when it was measured again.
+- A fenced node and a restarted device still wait for their page tables. At a start, each node's protector appears to look up every page of the image.
+- The records of crashed holders of extended locks accumulate until the next pool's creation. A Helm rollback to 0.3.0 ignores the link to a node's directory.
+- The holder accepts a copy that is under 100 ms old if the overwrite, the writer's end and the logout all precede its next poll.
+- D8: a second reader accepts the argument for private etcd members only. An operator's etcd keeps evidence of the earlier pool, and nothing shows that the second pool must keep serving.
+
+**Tests that check less than before, or less than their row did**
+
+| Test | Change |
+|---|---|
+| `test_replay_of_a_trace_resumes_after_a_fence` | It waits 30 s instead of 3 s. The earlier code fails either way |
+| `test_slow_unmapping_of_a_replica_fences_no_reader` | It ends after the first delayed `mremap`, instead of after 30 s |
+| The test of a killed executor's successor | Its pool is in memory, and it measures no time |
+| `torture` and the simulator | They call `insert_pages`, while some callers still use `insert_page` |
+| The tests of D6 and J32 | The first runs the unit's command without systemd, and the second supplies late misses directly |
+
+**Not verified:** 1,000 nodes; a failover or drain at 48 GiB; located reads in the simulator's random workload; the rule for an operator's restored etcd in Spin. Most new unit tests of
+batches, predictions and overloaded devices were not seen to fail without their change. The spin cutoff, the lease's early connection and the delay of map polls have no test.

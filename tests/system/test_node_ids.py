@@ -7,6 +7,7 @@ import pytest
 
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, run_shell)
+from expected_failures import expect_promise, mark_known_issue
 from rack_driver import EXIT_FULL, EXIT_OTHER, wait_until
 
 
@@ -132,6 +133,16 @@ def test_host_keeps_its_socket_after_a_new_host_joins_an_empty_pool(create_rack,
     assert start_host(node=0) == (0, socket)
     host.run_command("down", reap_timeout=0)
     host.assert_removed()
+
+
+@mark_known_issue("`down` deletes the link that names the directory of the automatic id.")
+def test_host_keeps_its_socket_after_down(create_rack, pool):
+    host = create_rack()
+    socket = host.get_node_status(start_node(host, pool))["snapshotter_socket"]
+    host.run_command("down", reap_timeout=0)
+    assert start_node(create_rack(), pool) == 0
+    new_socket = host.get_node_status(start_node(host, pool))["snapshotter_socket"]
+    expect_promise(new_socket == socket, f"the socket has moved from {socket} to {new_socket}")
 
 
 @requires_containers

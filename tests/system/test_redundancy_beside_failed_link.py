@@ -29,10 +29,12 @@ def test_redundant_pool_survives_a_kill(machines, tmp_path, is_link_cut):
                       f"-d 127.0.0.{target + 2} -j DROP")
         wait_until(lambda: any(not item["replica_count"] for item in get_status(client)["devices"]))
     if not is_true_within(lambda: get_status(client)["pool"]["is_redundant"], 15):
+        assert is_link_cut, "the pool is not redundant, although no link has failed"
         return
     time.sleep(3)
     print(client.run_command("status").stdout.decode())
     if not get_status(client)["pool"]["is_redundant"]:
+        assert is_link_cut, "the pool is not redundant, although no link has failed"
         return
     inject_device_fault(machines.racks[0], "kill", 0)
     has_resumed = is_true_within(
