@@ -10,4 +10,8 @@
 
 **Cost.** None.
 
-**Test.** `LazyStartFaultTest.ReadAfterADenialUsesTheUpdatedAuthenticationFile`.
+**Test.** `ChangedPasswordTest.ReadAfterADenialUsesTheUpdatedAuthenticationFile`.
+
+**A second path.** That test then failed once in CI, under the thread sanitizer. If the fill's own retry saw the new file first, it stored the new hash without clearing the failures.
+A read then found no change, and returned the old denial until its own delay had passed, for up to 30 s. Both now compare the hash and clear the failures under one lock.
+`ChangedPasswordTest.ReadSucceedsAfterTheFillHasRetriedWithTheUpdatedFile` fails without that.

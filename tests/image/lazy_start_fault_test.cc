@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "image/lazy_start_fixture.h"
 #include "image/merged_tree.h"
@@ -134,30 +135,62 @@ TEST_F(LazyStartFaultTest, RestartedNodeReadsThePackWithoutTheRegistry) {
             layer_.entries[3].contents);
 }
 
-TEST_F(LazyStartFaultTest, ReadAfterADenialUsesTheUpdatedAuthenticationFile) {
-  start_rack(1);
-  const auto reference = push_app();
-  const std::filesystem::path auth_file = directory_ / "auth.json";
-  const auto write_password = [&](const std::string& password, std::chrono::seconds age) {
+class ChangedPasswordTest : public LazyStartFaultTest {
+ protected:
+  void write_password(const std::string& password, std::chrono::seconds age) {
+    const std::filesystem::path auth_file = directory_ / "auth.json";
     std::ofstream(auth_file) << R"({"auths": {")" << registry_.get_host() << R"(": {"auth": ")"
                              << registry::encode_base64("user:" + password) << R"("}}})";
     std::filesystem::last_write_time(auth_file, std::chrono::file_clock::now() - age);
-  };
-  write_password("old", 10s);
-  hold_blob(statement_.pack.digest);
-  const Image image = get_store()
-                          .pull({.tenant = "a",
-                                 .reference = reference,
-                                 .keychain = registry_.set_password("app", "old"),
-                                 .auth_file = auth_file,
-                                 .is_for_start = true})
-                          .value();
-  const Chain chain = get_store().open_chain("a", image.tree_chain_id).value();
-  wait_for_held_request();
-  registry_.set_password("app", "new");
-  release_blobs();
+  }
+
+  // The registry's password changes from "old" to "new" before the fill requests a layer.
+  Chain start_denied_image() {
+    start_rack(1);
+    const auto reference = push_app();
+    write_password("old", 10s);
+    hold_blob(statement_.pack.digest);
+    const Image image = get_store()
+                            .pull({.tenant = "a",
+                                   .reference = reference,
+                                   .keychain = registry_.set_password("app", "old"),
+                                   .auth_file = directory_ / "auth.json",
+                                   .is_for_start = true})
+                            .value();
+    Chain chain = get_store().open_chain("a", image.tree_chain_id).value();
+    wait_for_held_request();
+    registry_.set_password("app", "new");
+    release_blobs();
+    return chain;
+  }
+};
+
+TEST_F(ChangedPasswordTest, ReadAfterADenialUsesTheUpdatedAuthenticationFile) {
+  const Chain chain = start_denied_image();
   ASSERT_THAT(read_file(chain, kOtherPath), FailsWith(ErrorCode::access_denied));
   write_password("new", 0s);
+  EXPECT_THAT(read_file(chain, kOtherPath), IsOk());
+}
+
+TEST_F(ChangedPasswordTest, ReadSucceedsAfterTheFillHasRetriedWithTheUpdatedFile) {
+  static ManualClock clock;
+  options_.refetch_clock = &clock;
+  const Chain chain = start_denied_image();
+  ASSERT_TRUE(clock.wait_for_waiters());
+  // The fill retries after 100 ms, and the read's fetch 90 ms later.
+  clock.advance_time(90ms);
+  ASSERT_THAT(read_file(chain, kOtherPath), FailsWith(ErrorCode::access_denied));
+  write_password("new", 0s);
+  const auto request_count = std::make_shared<std::atomic<int>>(0);
+  registry_.set_layer_hook([request_count, digest = layer_.digest.to_string()](
+                               const MockRequest& request, MockResponse&) {
+    // The fill's request stays incomplete while the read begins.
+    if (request.target.ends_with(digest) && ++*request_count == 1) std::this_thread::sleep_for(1s);
+  });
+  ASSERT_TRUE(wait_until([&] {
+    if (clock.get_waiter_count() != 0) clock.advance_time(10ms);
+    return *request_count != 0;
+  }));
   EXPECT_THAT(read_file(chain, kOtherPath), IsOk());
 }
 

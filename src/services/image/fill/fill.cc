@@ -156,7 +156,7 @@ void Fill::run_fill() {
     const TimePoint attempt_time = clock_.get_time();
     bool is_invalid = false;
     const Status status = catch_exceptions([&] {
-      credentials_hash_ = find_current_source(context_.catalog, record_, 0).hash_credentials();
+      update_credentials_hash();
       // A damaged spool or an error page looks like an invalid layer. So the attempt after such an
       // error has no spool, and blames the image only for blobs that match their digests.
       const auto fetcher = is_image_suspect_ ? nullptr : prepare_fetcher();
@@ -231,6 +231,10 @@ void Fill::poll_rejection() {
 
 void Fill::retry_now() {
   const std::lock_guard lock(mutex_);
+  clear_failures();
+}
+
+void Fill::clear_failures() {
   if (verdict_ != Verdict::pending) return;
   status_ = {};
   for (auto& [group, fetch] : fetches_) fetch.retry_time = {};
@@ -239,8 +243,13 @@ void Fill::retry_now() {
 
 void Fill::retry_with_new_credentials() {
   if (const std::lock_guard lock(mutex_); !is_denial(status_)) return;
+  update_credentials_hash();
+}
+
+void Fill::update_credentials_hash() {
   const std::size_t hash = find_current_source(context_.catalog, record_, 0).hash_credentials();
-  if (credentials_hash_.exchange(hash) != hash) retry_now();
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(credentials_hash_, hash) != hash) clear_failures();
 }
 
 // Also reuses the tenant's earlier pages and loads the pack. Both are cheap to repeat.

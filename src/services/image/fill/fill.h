@@ -88,6 +88,10 @@ class Fill {
                                                                const FetchControl& control);
   // Calls `retry_now` if the fill was denied, and the tenant's credentials have changed since.
   void retry_with_new_credentials();
+  // Clears the failures of earlier credentials.
+  void update_credentials_hash();
+  // Requires `mutex_`.
+  void clear_failures();
   // Sets the verdict, unless it fails.
   [[nodiscard]] Status compare_layers(const std::vector<ImageLayer>& verified_layers);
   // Ends the fetches of reads, and waits for their threads.
@@ -122,8 +126,8 @@ class Fill {
   std::atomic<TimePoint> progress_time_{TimePoint::min()};
   // Reads of the pack's pages wait for the pack until this time, which its progress renews.
   std::atomic<TimePoint> pack_deadline_{TimePoint::min()};
-  // LayerSource::hash_credentials at the start of the latest attempt.
-  std::atomic<std::size_t> credentials_hash_{0};
+  // LayerSource::hash_credentials at the start of the latest attempt. Guarded by `mutex_`.
+  std::size_t credentials_hash_ = 0;
   // Only `run_fill` uses these five.
   // Whether the previous attempt has ended as one of an invalid image does.
   bool is_image_suspect_ = false;
