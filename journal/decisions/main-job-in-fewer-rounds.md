@@ -15,7 +15,7 @@ The changes have their own entries: [replays](replay-batches.md), [page inserts]
 ## The machines
 
 As before: 32 nodes, 16 devices and one registry, each a virtual machine with 8 cores and 32 GiB; a pool of 64 GiB; images of 5.7 GB; 4M keys, Zipf 0.99. The programs
-were those of 91cb3706, and each phase ran **once**. The network is a user-space tunnel whose speed varies between runs. At any time, four to six devices had 20 to 65% steal time.
+were those of 91cb3706, and each phase ran **once**. The network is a user-space tunnel whose speed varies between runs. In the intervals that I examined, two to eight devices had 20 to 65% steal time.
 
 | Plain TCP, with a responder in Python | Measured |
 |---|---|

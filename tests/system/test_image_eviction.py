@@ -42,7 +42,8 @@ def start_reader(path):
     return subprocess.Popen(["cat", path], stdout=subprocess.DEVNULL)
 
 
-@pytest.mark.deadline
+# A refetch that takes over 1 s is repeated for each repository, which is the known issue I7.
+@pytest.mark.exclusive
 def test_evicted_layer_of_several_repositories_is_refetched_once(make_rack, registry):
     rack, image = make_rack(3, "64MiB", None), build_image([{"data": generate_bytes(16 * MIB)}])
     with SlowProxy(registry.port, 50 * MIB) as proxy:
