@@ -177,9 +177,12 @@ TEST_F(ChangedPasswordTest, ReadSucceedsAfterTheFillHasRetriedWithTheUpdatedFile
   options_.refetch_clock = &clock;
   const Chain chain = start_denied_image();
   ASSERT_TRUE(clock.wait_for_waiters());
-  // The fill retries after 100 ms, and the read's fetch 90 ms later.
-  clock.advance_time(90ms);
-  ASSERT_THAT(read_file(chain, kOtherPath), FailsWith(ErrorCode::access_denied));
+  // Each fails twice. The fill then retries by 300 ms, and the read's fetch at 390 ms.
+  for (const auto duration : {90ms, 10ms, 90ms}) {
+    clock.advance_time(duration);
+    ASSERT_THAT(read_file(chain, kOtherPath), FailsWith(ErrorCode::access_denied));
+    ASSERT_TRUE(clock.wait_for_waiters());
+  }
   write_password("new", 0s);
   const auto request_count = std::make_shared<std::atomic<int>>(0);
   registry_.set_layer_hook([request_count, digest = layer_.digest.to_string()](
