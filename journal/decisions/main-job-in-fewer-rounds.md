@@ -79,3 +79,54 @@ of its phases for a cost of the calls; the clients were still joining.
    nearly the whole target in both cases. Only a better prediction or a faster device's answer can shorten them. The nodes of a rollout run in lockstep, so none can learn from another.
 3. **A replay still looks its pages up,** in three rounds to all devices for each batch. Streaming from each device by remembered locations was not built.
 4. **The slowest nodes are two to four times slower than the median,** by their steal time. A container cannot be moved.
+
+## One machine
+
+`bench/starts/delayed_starts.py --seed 7` on an otherwise idle machine of 32 cores, before the changes (e7efd4d7) and after them (91cb3706), in three alternating runs. Nobody had tuned on that seed.
+
+| Four TCP devices, seconds | Before | After | Target |
+|---|---|---|---|
+| Pull without a delay | 4.63, 4.25, 4.38 | 1.49, 1.69, 1.61 | |
+| Pull with 2 ms | 17.4, 17.7, 17.7 | 3.08, 3.27, 2.97 | |
+| Their ratio | 4.0 | 1.9 | 1.5: **missed** |
+| Start without a trace, 2 ms | 32.6, 33.6, 34.3 | 4.56, 4.63, 4.26 | 10: met |
+| Traced start, 2 ms | 6.07, 6.27, 6.17 | 1.76, 1.91, 1.67 | 2.5: met |
+| Start without a trace, no delay | 3.00, 3.19, 3.11 | 2.02, 2.39, 2.08 | |
+| Traced start, no delay | 0.84, 0.81, 0.95 | 0.58, 0.64, 0.58 | |
+
+The delayed pull is now faster than the earlier one without a delay, but the ratio is missed because that one became 2.7 times faster too. The delay still costs 1.5 s, or about 700 rounds in sequence.
+Batched inserts alone (49ae2ec3) took the delayed pull from 19.0 s (17.7 to 22.6) to 4.8 s (4.6 to 5.0). The other changes' own gains were measured only on a loaded machine; their entries have them.
+
+With 14 ms of delay, `bench/network/delayed_index.py` rose from 102, 106 and 98 thousand lookups/s to 442, 442 and 444 with batches of 8,192, and stayed at 76 with batches of 1,024.
+`bench/network/slow_network.py` passed once with its defaults after all changes.
+
+**The limit of 3% for `file` and `native` is not shown to hold.** The second column of figures is a repetition on another machine. No cause was found.
+
+| Medians, before and after | First | Second |
+|---|---|---|
+| `file`: pull | 0.750, 0.757 s | 0.736, 0.723 s |
+| `file`: start without a trace | 0.727, 0.783 s | 0.695, 0.711 s |
+| `file`: traced start | 0.249, 0.283 s; inside the earlier range | 0.253, 0.272 s; inside the earlier range |
+| `file`: `get_batch`; `put`; `put_async` | 120, 129M/s; 2.68, 2.68M/s; 6.2, 6.8M/s | |
+| `native`: pull; start without a trace; traced | 0.850, 0.899 s; 0.763, 0.766 s; 0.274, 0.267 s | |
+| `native`: `put` | 2.05, 1.87M/s; below the earlier range | 2.54, 1.93M/s; below the earlier range |
+| `native`: `put_async` | 6.4, 6.8M/s | 7.9, 7.1M/s; below the earlier range |
+
+Samples of one second vary widely: the earlier commit's `put` on `native` gave 1.96 to 2.66M/s over all comparisons. A comparison of 0.3.0 with e7efd4d7 had two further losses, also without a known cause:
+`file`'s saturated mix fell from 65 to 72M lookups/s to 56 to 65M/s, and `native`'s puts of 1 MiB from 3,440 to 3,690/s to 3,140 to 3,210/s.
+
+## Waits under overload
+
+`rackpool torture --nodes 1000 --devices 4` still fails on 32 cores (S9). Each row is one run, on a virtual machine that had 30 to 55% steal time in the following minutes. No answer was wrong.
+
+| Run | Lookups/s | False fences | Late fences | Late rollbacks | Blocked calls |
+|---|---|---|---|---|---|
+| `file`, seed 3275583245, before | 2,160 | 71 | 3 | 43 | 79 |
+| The same, after | 4,088 | **2,878** | 0 | 8 | 89 |
+| TCP, seed 1833756629, after | 3,448 | 522 | 1 | 2 | 0 |
+
+The false fences on `file` came as a storm of about 290 a second at the end of that run, during which a shard did not answer the audit. Whether the changes made such a storm more likely is open:
+a repetition, with 56% steal time, had not ended after 100 s.
+
+In the same minutes, the load of J17 refused four puts after 10 s in one run on 8 cores without idle time. Two further runs refused none that I saw, though one did not end within its time limit.
+The loads of a drain and an erasure beside 100 to 160 readers could not fill their pools in time, and the drain's was as slow before the changes.
