@@ -115,6 +115,8 @@ designed, and so were those for the rest of [D5](restored-etcd-beside-a-silent-d
 - Seen: under device faults and load, a large `put_batch` took 27 s, and 21 s before the changes in a lighter run. One `device add` timed out after a cut during a drain.
 - Seen: a returning device's share moved one shard twice. One unfaulted node counted a read failure during a device's partition, although its digest was right.
 - Seen once each at loads near 200: both cases of `test_fourth_voter_is_removed_after_a_cancelled_drain`, and `test_waiting_reads_of_many_threads_block_no_other_tenant`.
+- Seen once each at over 40% steal time, after they had passed at 20%: `test_open_watches_outlast_the_time_to_live_at_a_full_quota_and_in_a_failover` aborted one more `EXEC`,
+  `FaultBoxTest.ForgedHeaderFieldsReadAsCorrupt/tcp` timed out under the thread sanitizer, and `test_rack_keeps_every_promise[native-32]` checked no export with the seed 247534195.
 - A put with an expiry takes 0.6 to 1.0 ms instead of 0.5 to 0.7 on three TCP devices; two of six runs took 2 to 3 ms. `INCR` showed no loss when it was measured again.
 - A fenced node and a restarted device still wait for their page tables. At a start, each node's protector appears to look up every page of the image.
 - The records of crashed holders of extended locks accumulate until the next pool's creation. A Helm rollback to 0.3.0 ignores the link to a node's directory.

@@ -112,7 +112,10 @@ With 14 ms of delay, `bench/network/delayed_index.py` rose from 102, 106 and 98 
 | `native`: `put` | 2.05, 1.87M/s; below the earlier range | 2.54, 1.93M/s; below the earlier range |
 | `native`: `put_async` | 6.4, 6.8M/s | 7.9, 7.1M/s; below the earlier range |
 
-Samples of one second vary widely: the earlier commit's `put` on `native` gave 1.96 to 2.66M/s over all comparisons. A comparison of 0.3.0 with e7efd4d7 had two further losses, also without a known cause:
+The losses of `native` did not repeat in a third comparison, of eight runs of 2 s each: `put` gave 2.54M/s (1.99 to 2.69) before and 2.63M/s (2.28 to 2.72) after, and `put_async`
+6.76M/s (5.11 to 7.69) and 6.58M/s (6.25 to 7.12). The traced start on `file` remains open.
+
+A comparison of 0.3.0 with e7efd4d7 had two further losses, also without a known cause:
 `file`'s saturated mix fell from 65 to 72M lookups/s to 56 to 65M/s, and `native`'s puts of 1 MiB from 3,440 to 3,690/s to 3,140 to 3,210/s.
 
 ## Waits under overload
