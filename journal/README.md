@@ -533,6 +533,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A lazy read ignored `images.retry_timeout`](bugs/lazy-read-ignored-retry-timeout.md)
 - [`optimize` failed once the registry had deleted another referrer](bugs/optimize-after-registry-garbage-collection.md)
 - [Three cases in which an image's bytes are read again](bugs/pages-that-are-fetched-again.md)
+- [On busy cores, loads were taken over late, or needlessly (I9)](bugs/steal-time-misled-load-takeovers.md)
 - [After a restart during a fill, pooled pages needed the registry](bugs/restart-hid-the-pages-of-a-fill.md)
 - [A reverted page of a node's database gave old records](bugs/reverted-database-page.md)
 - [A second lazy start of an image gave its containers `EIO`](bugs/second-fill-deleted-refetch-source.md)

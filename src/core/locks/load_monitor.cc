@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 namespace rackpool {
 namespace {
@@ -14,26 +15,34 @@ constexpr int kSlowdownFactor = 3;
 // 1 / kSaturatedCreditDivisor of its credit, so a waiter with three quarters of a core takes over.
 constexpr double kMinCoreShare = 0.45;
 constexpr int kSaturatedCreditDivisor = kSlowdownFactor + 1;
-// Among nodes that share busy cores, the credits of one window can differ by kSlowdownFactor. A
-// waiter with less than this share of a core thus needs twice that factor, or two windows in a row.
-constexpr double kUncontendedCoreShare = 0.75;
+// On busy cores, one measurement of a waiter's share can be several times too high. The waiter's
+// credit is thus divided by 1 + this * (1 - mean share) / sqrt(number of measurements).
+constexpr double kContentionMarginFactor = 2.5;
 // A holder with less than this share is idle, or so starved that its lateness shows it.
 constexpr double kIdleCoreShare = 0.1;
-constexpr Duration kStoppedProcessLateness = 50ms;
 constexpr Duration kSaturationPeriod = 100ms;
 constexpr Duration kSaturationSpinDuration = 30ms;
-// A window has at least kMinWindowStepCount steps. A holder that was slow gets short windows for
-// kSlowLoaderMemory, since a reader may meet many of its locks in turn.
+// A holder that was slow gets short windows for kSlowLoaderMemory, since a reader may meet many of
+// its locks in turn.
 constexpr Duration kSlowLoaderMemory = 3s;
 constexpr Duration kWindowDuration = 600ms;
 constexpr Duration kShortWindowDuration = 40ms;
+// A window needs a third of the steps that fit into it, and this many, so that a stall of both
+// nodes cannot fill it.
 constexpr std::int64_t kMinWindowStepCount = 6;
-// A gap between two steps that exceeds this and four intervals restarts a window, because the
-// holder may have recovered since.
+// An inconclusive measurement is repeated after this times the number so far, up to a window.
+constexpr Duration kMeasurementDelay = 150ms;
+// The sums of a window are then halved, so that they follow a change of the holder's speed.
+constexpr int kMaxMeasurementCount = 32;
+// A time without a wait for the holder that exceeds this and four intervals restarts a window,
+// because the holder may have recovered since.
 constexpr Duration kMaxWindowGap = 200ms;
 constexpr Duration kSpinDuration = 80ms;
 // Shorter round trips do not limit a load.
 constexpr Duration kFastRoundTrip = 200us;
+// About those of a batch of pages. A shorter pause between two transfers does not show that the
+// source limits a load, and thus counts as part of them.
+constexpr int kBatchRoundTripCount = 16;
 constexpr int kProbeRoundTripCount = 8;
 constexpr Duration kMinProbeInterval = 50ms;
 // A request of 128 KiB, at 330 MB/s. A holder is thus slow below 110 MB/s.
@@ -63,10 +72,11 @@ LoadMonitor::LoadMonitor(Port& port, const Layout& layout, Runtime& runtime)
       runtime_(runtime),
       interval_(std::min<Duration>(std::max<Duration>(5ms, layout.get_node_count() * 100us),
                                    layout.parameters.tick_interval)),
+      processor_meter_(runtime, interval_),
       worker_(runtime) {}
 
-// With a higher priority than a loader's, the thread would not be starved with it.
-bool LoadMonitor::start_thread() try {
+bool LoadMonitor::start_threads() try {
+  processor_meter_.start();
   worker_.start("pool-loads", ThreadPriority::normal, [this] { return run_step(); });
   may_start_ = false;
   return true;
@@ -81,12 +91,13 @@ void LoadMonitor::stop() {
     may_start_ = false;
   }
   worker_.stop();
+  processor_meter_.stop();
 }
 
 std::shared_ptr<LoadMonitor::Watch> LoadMonitor::watch_lock(LockEntry entry, Role role) {
   auto watch = std::make_shared<Watch>(entry, role);
   const std::lock_guard lock(mutex_);
-  if (may_start_ && !start_thread()) return watch;
+  if (may_start_ && !start_threads()) return watch;
   watches_.push_back(watch);
   if (watch_count_++ == 0) worker_.wake();
   return watch;
@@ -106,6 +117,7 @@ LoadMonitor::Watches LoadMonitor::list_watches() {
 Duration LoadMonitor::run_step() {
   const Watches watches = list_watches();
   if (watches.empty()) {
+    processor_meter_.pause();
     step_time_.reset();
     is_saturated_ = false;
     holding_duration_ = {};
@@ -114,13 +126,15 @@ Duration LoadMonitor::run_step() {
   port_.register_thread();
   const TimePoint start_time = runtime_.get_time();
   const Duration elapsed = start_time - std::exchange(step_time_, start_time).value_or(start_time);
-  const Duration processor_credit = measure_processor_credit(elapsed);
-  bool is_transferring = transfer_count_ != 0;
+  const ProcessorMeter::Sample sample = processor_meter_.take_sample();
+  usage_ += sample;
+  if (has_ended_transfer_.exchange(false) || transfer_count_ != 0) transfer_time_ = start_time;
+  bool is_transferring = start_time - transfer_time_ <= kBatchRoundTripCount * round_trip_;
   if (RACKPOOL_MUTANT(charge_loader_for_slow_source)) is_transferring = true;
   const bool is_holder = std::ranges::count(watches, Role::holder, &Watch::role) != 0;
-  if (!is_holder) std::tie(usage_, is_saturated_) = std::pair(Usage{}, false);
-  Duration credit = is_transferring ? apply_round_trip(processor_credit) : processor_credit;
-  if (is_saturated_) credit = elapsed / kSaturatedCreditDivisor;
+  if (!is_holder) std::tie(usage_, is_saturated_) = std::pair(ProcessorMeter::Sample{}, false);
+  Duration credit = is_transferring ? apply_round_trip(sample.credit) : sample.credit;
+  if (is_saturated_) credit = sample.elapsed / kSaturatedCreditDivisor;
   LoadProgress progress{.credit_us = static_cast<std::uint32_t>(credit / 1us)};
   holding_duration_ = is_holder ? holding_duration_ + elapsed : Duration{};
   if (is_transferring && holding_duration_ > kBandwidthProbeDelay) {
@@ -128,7 +142,7 @@ Duration LoadMonitor::run_step() {
         (1 - measure_bandwidth_share(kMinProbeInterval)) * credit / LoadProgress::kLossUnit));
   }
   // Bounded, because a stall of the whole rack may reach the holder's credit a step later.
-  const Duration own_credit = apply_round_trip(std::min(processor_credit, interval_));
+  const Step step{start_time, elapsed, apply_round_trip(std::min(sample.credit, 2 * interval_))};
 
   std::vector<WordOperation> operations;
   for (const auto& watch : watches) {
@@ -159,46 +173,22 @@ Duration LoadMonitor::run_step() {
     }
   }
   std::erase_if(credits, [&](const auto& entry) {
-    return !compare_credits(entry.first, own_credit, entry.second);
+    return !compare_credits(entry.first, step, entry.second);
   });
   for (const auto& watch : watches) {
     if (!credits.contains(get_holder(*watch))) continue;
     watch->is_holder_slow = true;
     end_watch(*watch);
   }
-  step_duration_ = runtime_.get_time() - start_time;
-  // Not part of the step, whose duration is credited even if the process was stopped in it.
   update_saturation();
   return interval_;
-}
-
-// Returns `elapsed` since the previous step, times the square of the share in which the thread was
-// not late: a scheduler delays a thread that mostly sleeps less than a loader. The process's own
-// processor time is a lower bound, because a load that occupies all cores delays this thread too.
-Duration LoadMonitor::measure_processor_credit(Duration elapsed) {
-  const Duration processor_time = runtime_.get_processor_time();
-  const Duration used_time = processor_time - std::exchange(processor_time_, processor_time);
-  const Duration nominal = step_duration_ + interval_;
-  // No link delays the end of a sleep, so a very late one shows that the process is being stopped.
-  const TimePoint now = runtime_.get_time();
-  if (elapsed - nominal >= kStoppedProcessLateness) stop_expiry_time_ = now + kWindowDuration;
-  // A longer step was stopped or preempted, unless it queued behind stores on a network link.
-  const Duration max_credit =
-      port_.has_network_latency() && now >= stop_expiry_time_
-          ? nominal
-          : std::min(nominal, 4 * interval_ + (1 + kProbeRoundTripCount) * round_trip_);
-  const auto credit =
-      std::chrono::duration_cast<Duration>(1.0 * nominal / std::max(elapsed, nominal) * max_credit);
-  usage_ = {usage_.elapsed + elapsed, usage_.processor_time + used_time,
-            usage_.lateness + std::max(elapsed - nominal, Duration{})};
-  return std::min(elapsed, std::max(credit, used_time));
 }
 
 // A load is limited by the processor, and not by its source, if a spinning thread adds little to
 // the process's share. A thread that is rarely late has no competition, and need not spin.
 void LoadMonitor::update_saturation() {
   if (usage_.elapsed < kSaturationPeriod) return;
-  const Usage usage = std::exchange(usage_, {});
+  const ProcessorMeter::Sample usage = std::exchange(usage_, {});
   const double share = 1.0 * usage.processor_time / usage.elapsed;
   const TimePoint start_time = runtime_.get_time();
   const Duration processor_time = runtime_.get_processor_time();
@@ -207,8 +197,8 @@ void LoadMonitor::update_saturation() {
       (is_saturated_ || usage.lateness > usage.elapsed / 16) &&
       runtime_.measure_processor_share(kSaturationSpinDuration) < (is_saturated_ ? 2 : 1.5) * share;
   // Cancels the spin out of the next period's sums.
-  const Duration correction = start_time - runtime_.get_time();
-  usage_ = {correction, processor_time - runtime_.get_processor_time(), correction};
+  usage_ = {.elapsed = start_time - runtime_.get_time(),
+            .processor_time = processor_time - runtime_.get_processor_time()};
 }
 
 Duration LoadMonitor::apply_round_trip(Duration credit) const {
@@ -269,48 +259,71 @@ void LoadMonitor::wait_for_probe() {
   while (is_probing_ != 0) runtime_.wait(is_probing_, 1, Worker::kUntilWoken);
 }
 
-bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
+bool LoadMonitor::compare_credits(Incarnation incarnation, const Step& step,
                                   const Credit& holder_credit) {
-  const TimePoint now = runtime_.get_time();
+  const TimePoint previous_time = step.time - step.elapsed;
   std::erase_if(holders_, [&](const auto& entry) {
-    return now - entry.second.step_time > kSlowLoaderMemory;
+    return previous_time - entry.second.step_time > kSlowLoaderMemory;
   });
-  auto& [window, step_time, slow_time, was_marginal] = holders_[incarnation];
-  if (RACKPOOL_MUTANT(keep_window_after_gap)) step_time = now;
-  if (now - std::exchange(step_time, now) > std::max(kMaxWindowGap, 4 * interval_)) window = {};
-  window.own_credit += own_credit;
+  auto& [window, step_time, slow_time] = holders_[incarnation];
+  if (RACKPOOL_MUTANT(keep_window_after_gap)) step_time = step.time;
+  if (previous_time - std::exchange(step_time, step.time) > std::max(kMaxWindowGap, 4 * interval_))
+    window = {};
+  ++window.step_count;
+  window.duration += step.elapsed;
+  window.measurement_delay -= step.elapsed;
+  window.own_credit += step.own_credit;
   window.holder_credit.total += holder_credit.total;
   window.holder_credit.bandwidth_loss += holder_credit.bandwidth_loss;
-  const bool was_slow = slow_time && now - *slow_time < kSlowLoaderMemory;
+  const bool was_slow = slow_time && step.time - *slow_time < kSlowLoaderMemory;
   const Duration duration = was_slow ? kShortWindowDuration : kWindowDuration;
-  if (++window.step_count < std::max(duration / interval_, kMinWindowStepCount)) return false;
+  if (window.duration < duration || window.measurement_delay > Duration::zero() ||
+      window.step_count < std::max(duration / interval_ / 3, kMinWindowStepCount)) {
+    return false;
+  }
   if (RACKPOOL_MUTANT(skip_slow_load_takeover)) return false;
-  if (RACKPOOL_MUTANT(ignore_waiter_speed)) window.own_credit = window.step_count * interval_;
+  if (RACKPOOL_MUTANT(ignore_waiter_speed)) window.own_credit = window.duration;
+  const bool is_slow = window.own_credit > get_net_threshold(window);
+  if (is_slow && !was_slow && !confirm_slow_holder(window)) return false;
+  if (is_slow) slow_time = runtime_.get_time();
+  window = {};
+  return is_slow;
+}
+
+Duration LoadMonitor::get_net_threshold(const Window& window) {
   const auto [total, bandwidth_loss] = window.holder_credit;
-  const Duration threshold = kSlowdownFactor * total;
   // Probes are slow on starved cores too, so they count only for a waiter with half a core.
   const double holder_share =
       std::max(1 - 1.0 * bandwidth_loss / std::max<Duration>(total, 1us), kMinBandwidthShare);
-  const Duration net_threshold = std::min(
-      threshold,
-      std::chrono::duration_cast<Duration>(kSlowdownFactor * holder_share * window.own_credit));
-  bool is_marginal = false;
-  bool is_slow = window.own_credit > net_threshold;
-  // An idle process can wake promptly on cores that would starve its load just as much.
-  if (is_slow && !was_slow) {
-    const double core_share = runtime_.measure_processor_share(kSpinDuration);
-    const auto credit = window.own_credit * core_share;
-    const Duration max_age =
-        kWaiterProbeIntervalPerNode * static_cast<std::int64_t>(layout_.get_node_count());
-    const double share = credit > net_threshold ? measure_bandwidth_share(max_age) : 0;
-    is_slow = share < kMinBandwidthShare ? credit * share > threshold
-                                         : credit > threshold || credit * share > net_threshold;
-    is_marginal = is_slow && core_share < kUncontendedCoreShare && credit < 2 * threshold;
+  return kSlowdownFactor *
+         std::min(total, std::chrono::duration_cast<Duration>(holder_share * window.own_credit));
+}
+
+// An idle process can wake promptly on cores that would starve its load just as much.
+bool LoadMonitor::confirm_slow_holder(Window& window) {
+  if (window.measurement_count == kMaxMeasurementCount) {
+    window.own_credit /= 2;
+    window.holder_credit.total /= 2;
+    window.holder_credit.bandwidth_loss /= 2;
+    window.measurement_count /= 2;
+    window.core_share_sum /= 2;
   }
-  if (!std::exchange(was_marginal, is_marginal) && is_marginal) is_slow = false;
-  if (is_slow) slow_time = now;
-  window = {};
-  return is_slow;
+  window.core_share_sum += runtime_.measure_processor_share(kSpinDuration);
+  const int count = ++window.measurement_count;
+  window.measurement_delay = kSpinDuration + std::min(count * kMeasurementDelay, kWindowDuration);
+  const double core_share = window.core_share_sum / count;
+  const auto credit = window.own_credit * core_share;
+  const Duration net_threshold = get_net_threshold(window);
+  if (credit <= net_threshold) return false;
+
+  const double margin = 1 + kContentionMarginFactor * (1 - core_share) / std::sqrt(count);
+  const auto threshold = margin * kSlowdownFactor * window.holder_credit.total;
+  const double bandwidth_share = measure_bandwidth_share(
+      kWaiterProbeIntervalPerNode * static_cast<std::int64_t>(layout_.get_node_count()));
+  if (bandwidth_share < kMinBandwidthShare) return credit * bandwidth_share > threshold;
+  const bool lacks_bandwidth = net_threshold < kSlowdownFactor * window.holder_credit.total;
+  return credit > threshold ||
+         (lacks_bandwidth && count > 1 && credit * bandwidth_share > net_threshold);
 }
 
 void LoadMonitor::end_watch(Watch& watch) {

@@ -15,6 +15,7 @@
 
 #include "core/base/worker.h"
 #include "core/locks/lock_table.h"
+#include "core/locks/processor_meter.h"
 
 namespace rackpool {
 
@@ -52,20 +53,23 @@ class LoadMonitor {
     std::optional<std::uint64_t> progress_word;
   };
 
-  // Exists while a thread transfers pages. A holder's round trips cost it credit only then.
+  // Exists while a thread transfers pages. A holder's round trips cost it credit only then,
+  // and shortly afterwards.
   class Transfer {
    public:
     explicit Transfer(LoadMonitor& monitor)
-        : count_(monitor.get_watch_count() != 0 ? &monitor.transfer_count_ : nullptr) {
-      if (count_ != nullptr) ++*count_;
+        : monitor_(monitor.get_watch_count() != 0 ? &monitor : nullptr) {
+      if (monitor_ != nullptr) ++monitor_->transfer_count_;
     }
     Transfer(const Transfer&) = delete;
     ~Transfer() {
-      if (count_ != nullptr) --*count_;
+      if (monitor_ == nullptr) return;
+      monitor_->has_ended_transfer_ = true;
+      --monitor_->transfer_count_;
     }
 
    private:
-    std::atomic<std::uint32_t>* const count_;
+    LoadMonitor* const monitor_;
   };
 
   LoadMonitor(Port& port, const Layout& layout, Runtime& runtime);
@@ -85,33 +89,36 @@ class LoadMonitor {
 
     friend auto operator<=>(const Credit&, const Credit&) = default;
   };
-  // The credits of one holder and of this node, over the steps in which this node waited for it.
+  // Sums over the steps in which this node has waited for one holder. They restart whenever the
+  // credits show that the holder is fast enough.
   struct Window {
     std::int64_t step_count = 0;
+    Duration duration{};
     Duration own_credit{};
     Credit holder_credit;
+    // Of this node's measurements of its share of a core.
+    int measurement_count = 0;
+    double core_share_sum = 0;
+    // The `duration` until the next measurement.
+    Duration measurement_delay{};
   };
   struct Holder {
     Window window;
     TimePoint step_time;
     std::optional<TimePoint> slow_time;
-    // Whether the previous window found it slow by a margin that needs confirmation.
-    bool was_marginal = false;
   };
-  // Sums over the steps since `is_saturated_` was updated.
-  struct Usage {
+  struct Step {
+    TimePoint time;
+    // Since the previous step.
     Duration elapsed{};
-    Duration processor_time{};
-    // Of the thread's wake-ups.
-    Duration lateness{};
+    Duration own_credit{};
   };
   using Watches = std::vector<std::shared_ptr<Watch>>;
 
   // Requires `mutex_`.
-  [[nodiscard]] bool start_thread();
+  [[nodiscard]] bool start_threads();
   Duration run_step();
   [[nodiscard]] Watches list_watches();
-  [[nodiscard]] Duration measure_processor_credit(Duration elapsed);
   void update_saturation();
   [[nodiscard]] Duration apply_round_trip(Duration credit) const;
   void update_round_trip(Duration sample);
@@ -123,8 +130,13 @@ class LoadMonitor {
   // probe if the previous one is older than `max_age`.
   [[nodiscard]] double measure_bandwidth_share(Duration max_age);
   // Adds one step to the window of `incarnation`, and returns whether that proves it slow.
-  [[nodiscard]] bool compare_credits(Incarnation incarnation, Duration own_credit,
+  [[nodiscard]] bool compare_credits(Incarnation incarnation, const Step& step,
                                      const Credit& holder_credit);
+  // Measures this node's share of a core, and its bandwidth, and returns whether all measurements
+  // of `window` together prove its holder slow.
+  [[nodiscard]] bool confirm_slow_holder(Window& window);
+  // Returns the own credit above which the holder is slow, if the holder pays for its bandwidth.
+  [[nodiscard]] static Duration get_net_threshold(const Window& window);
   void end_watch(Watch& watch);
 
   Port& port_;
@@ -134,21 +146,24 @@ class LoadMonitor {
 
   Mutex mutex_;
   std::vector<std::weak_ptr<Watch>> watches_;
-  // False once the thread has been started, or has been stopped.
+  // False once the threads have been started, or have been stopped.
   bool may_start_ = true;
   // The size of `watches_`.
   std::atomic<std::size_t> watch_count_{0};
   std::atomic<std::uint32_t> transfer_count_{0};
+  // Since the previous step.
+  std::atomic<bool> has_ended_transfer_{false};
   std::atomic<std::uint32_t> is_probing_{0};
 
-  // Monitor thread only. The first three describe the previous step.
+  ProcessorMeter processor_meter_;
+
+  // Monitor thread only.
   std::optional<TimePoint> step_time_;
-  Duration step_duration_{};
-  Duration processor_time_{};
   Duration holding_duration_{};
-  // Until then, a long step counts as a stop of the process on a network link too.
-  TimePoint stop_expiry_time_{};
-  Usage usage_;
+  // Of the latest step that has found a Transfer.
+  TimePoint transfer_time_;
+  // Since `is_saturated_` was updated.
+  ProcessorMeter::Sample usage_;
   // Whether this node's loads use all the processor time that it can get, and that is little.
   bool is_saturated_ = false;
   Duration round_trip_{};

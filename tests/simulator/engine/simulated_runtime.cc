@@ -35,6 +35,18 @@ TimePoint SimulatedRuntime::get_time() {
   return clock_base_ + (scheduler_.get_time() - virtual_base_) * clock_percent_ / 100;
 }
 
+Duration SimulatedRuntime::get_processor_time() {
+  if (!processor_model_) return {};
+  return std::chrono::duration_cast<Duration>(scheduler_.get_time() * processor_model_->used_share);
+}
+
+double SimulatedRuntime::measure_processor_share(Duration duration) {
+  if (!processor_model_) return 1;
+  sleep_for(duration);
+  const std::vector<double>& shares = processor_model_->available_shares;
+  return shares[measurement_count_++ % shares.size()];
+}
+
 std::unique_ptr<Thread> SimulatedRuntime::start_thread(const char* name, ThreadPriority,
                                                        std::function<void()> body) {
   return std::make_unique<SimulatedThread>(scheduler_,
@@ -45,6 +57,7 @@ void SimulatedRuntime::wait(const std::atomic<std::uint32_t>& word, std::uint32_
                             Duration timeout) {
   scheduler_.take_step(kWaitSite);
   if (timeout <= Duration::zero() || word.load() != expected) return;
+  if (processor_model_ && timeout < Duration::max() / 2) timeout += processor_model_->lateness;
   scheduler_.wait_on(&word, convert_timeout(timeout));
   scheduler_.take_step(kWakeupSite);
 }
