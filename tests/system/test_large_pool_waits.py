@@ -27,10 +27,10 @@ LIBRARY = BUILD_DIRECTORY / "lib/librackpool.so"
 
 
 @contextmanager
-def delay_system_call(thread_ids, name, delay, log_file, *strace_flags):
-    """Delays the first such call of each thread, until `delay` has passed or the block ends."""
+def delay_system_call(thread_ids, name, delay, log_file, *strace_flags, calls="1"):
+    """Delays `calls` of each thread, in strace's syntax, until `delay` passes or the block ends."""
     with subprocess.Popen(["strace", *strace_flags, "-o", log_file, "-e", f"trace={name}", "-e",
-                           f"inject={name}:delay_enter={delay}:when=1",
+                           f"inject={name}:delay_enter={delay}:when={calls}",
                            *(f"--attach={thread_id}" for thread_id in thread_ids)],
                           stderr=subprocess.PIPE) as tracer:
         try:

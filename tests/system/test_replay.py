@@ -91,7 +91,11 @@ def test_each_fault_kind_is_fenced_and_counted(tmp_path, flags):
     assert report["starts"]["during_fault"]["max_ms"] >= 2000
     assert report["fence_count"] == 3
     assert 0 < report["max_fence_ms"] <= report["max_recovery_ms"] <= 2000
-    assert report["index"]["offered_lookups_per_s"] == pytest.approx(20000 * 2 / 3, rel=0.15)
+    # Three of five nodes are offered no load for at least 2.5 of 4.5 s. They rejoin at any speed,
+    # and the lookups that they then make must count as offered.
+    index = report["index"]
+    assert max(index["lookups_per_s"] / 1.02, 20000 * 2 / 5) <= index["offered_lookups_per_s"]
+    assert index["offered_lookups_per_s"] <= 20000 * 2 / 3 * 1.15
 
 
 def test_single_node_that_is_never_restarted_drops_its_starts(tmp_path):

@@ -7,7 +7,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from rack_driver import EXIT_OTHER, IS_SANITIZED, wait_until
+from rack_driver import EXIT_OTHER, IS_SANITIZED, needs_root, wait_until
+from test_large_pool_waits import delay_system_call
 
 DESCRIPTOR_LIMIT = 256
 
@@ -29,7 +30,8 @@ def check_waiters_block_nothing(rack, lock_count, waiter_count, expected_thread_
         assert holder.stdout.readline() == b"\n"
     waiters = [subprocess.Popen(rack.build_command("lock", index % lock_count, "--", "true"))
                for index in range(waiter_count)]
-    wait_until(lambda: count_node_threads(rack) >= expected_thread_count, timeout_s=120)
+    wait_until(lambda: count_node_threads(rack) >= expected_thread_count
+               or any(waiter.poll() for waiter in waiters), timeout_s=120)
 
     rack.put_value("key", b"value")
     assert rack.get_value("key") == b"value"
@@ -47,6 +49,24 @@ def check_waiters_block_nothing(rack, lock_count, waiter_count, expected_thread_
 @pytest.mark.skipif(IS_SANITIZED, reason="1,100 sanitized processes need too much memory")
 def test_1100_lock_waiters_block_no_other_request(rack):
     check_waiters_block_nothing(rack, lock_count=1, waiter_count=1100, expected_thread_count=1100)
+
+
+@needs_root
+@pytest.mark.parametrize("system_call, delay", [("sendto", "10ms"), ("clone3", "150ms")])
+def test_slow_accepting_thread_fails_no_request(rack, tmp_path, system_call, delay):
+    """The delays stand for slow heartbeats to thousands of clients, and for slow thread starts."""
+    holder = rack.spawn_command("lock", "held", "--", "sh", "-c", "echo; exec cat", node=1)
+    assert holder.stdout.readline() == b"\n"
+    thread_count = count_node_threads(rack) + 30
+    earlier_waiters = [rack.spawn_command("lock", "held", "--", "true") for _ in range(30)]
+    wait_until(lambda: count_node_threads(rack) >= thread_count)
+    with delay_system_call([rack.get_node_status(0)["pid"]], system_call, delay,
+                           tmp_path / "strace.log", calls="1+"):
+        check_waiters_block_nothing(rack, 1, 60, thread_count + 60)
+    for process in [holder, *earlier_waiters]:
+        process.communicate()
+        assert process.returncode == 0
+    assert "DELAYED" in (tmp_path / "strace.log").read_text()
 
 
 @pytest.mark.parametrize("lock_count, options", [

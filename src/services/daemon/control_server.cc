@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <queue>
 #include <thread>
 
 #include "core/base/errors.h"
@@ -61,18 +62,27 @@ void serve_connection(Connection& connection, const HandlerTable& handlers,
   std::ignore = connection.send_reply(std::move(message));
 }
 
-void accept_connection(int listener, std::vector<std::weak_ptr<Connection>>& connections,
-                       const HandlerTable& handlers,
-                       const std::shared_ptr<image::RequestAdmission>& admission) {
-  FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
-  if (!socket || !set_socket_timeout(socket.get(), SO_RCVTIMEO, kSilenceTimeout) ||
-      !set_socket_timeout(socket.get(), SO_SNDTIMEO, kSilenceTimeout)) {
-    spdlog::warn(make_system_error("cannot accept a control connection").value().message);
-    std::this_thread::sleep_for(kHeartbeatInterval);
-    return;
+// Accepts the listener's whole backlog, because a client that waits there gets no heartbeat.
+void accept_connections(int listener, std::vector<std::weak_ptr<Connection>>& connections,
+                        std::queue<std::shared_ptr<Connection>>& pending_connections) {
+  for (int count = 0; count < SOMAXCONN && wait_for_events(listener, POLLIN, {}); ++count) {
+    FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
+    if (!socket || !set_socket_timeout(socket.get(), SO_RCVTIMEO, kSilenceTimeout) ||
+        !set_socket_timeout(socket.get(), SO_SNDTIMEO, kSilenceTimeout)) {
+      spdlog::warn(make_system_error("cannot accept a control connection").value().message);
+      std::this_thread::sleep_for(kHeartbeatInterval);
+      return;
+    }
+    auto connection = std::make_shared<Connection>(std::move(socket));
+    if (connections.size() >= get_max_connection_count()) return connection->send_busy();
+    connections.push_back(connection);
+    pending_connections.push(std::move(connection));
   }
-  const auto connection = std::make_shared<Connection>(std::move(socket));
-  if (connections.size() >= get_max_connection_count()) return connection->send_busy();
+}
+
+void start_connection_thread(const std::shared_ptr<Connection>& connection,
+                             const HandlerTable& handlers,
+                             const std::shared_ptr<image::RequestAdmission>& admission) {
   std::jthread thread;
   if (!start_thread(thread, [connection, &handlers, admission] {
         serve_connection(*connection, handlers, *admission);
@@ -80,7 +90,6 @@ void accept_connection(int listener, std::vector<std::weak_ptr<Connection>>& con
     return connection->send_busy();
   }
   thread.detach();
-  connections.push_back(connection);
 }
 
 void drain_connections(std::vector<std::weak_ptr<Connection>>& connections) {
@@ -145,22 +154,31 @@ void serve_control_socket(int listener, int stop_descriptor, const HandlerTable&
   using Clock = std::chrono::steady_clock;
   constexpr int kPollTimeoutMs = kHeartbeatInterval / std::chrono::milliseconds(1);
   std::vector<std::weak_ptr<Connection>> connections;
+  // Those without a thread. One starts in each iteration, so that no heartbeat waits for all.
+  std::queue<std::shared_ptr<Connection>> pending_connections;
   // A fifth of the connections is left for requests that have not been read yet.
   const auto admission =
       std::make_shared<image::RequestAdmission>(get_max_connection_count() * 4 / 5);
   Clock::time_point next_heartbeat_time;
   while (true) {
     std::array<pollfd, 2> sources{{{stop_descriptor, POLLIN}, {listener, POLLIN}}};
-    ::poll(sources.data(), sources.size(), connections.empty() ? -1 : kPollTimeoutMs);
-    if (sources[0].revents != 0) return drain_connections(connections);
+    if (pending_connections.empty()) {
+      ::poll(sources.data(), sources.size(), connections.empty() ? -1 : kPollTimeoutMs);
+    }
+    if (wait_for_events(stop_descriptor, POLLIN, {})) return drain_connections(connections);
     std::erase_if(connections, [](const auto& connection) { return connection.expired(); });
+    accept_connections(listener, connections, pending_connections);
     if (Clock::now() >= next_heartbeat_time) {
-      next_heartbeat_time = Clock::now() + kHeartbeatInterval;
       for (const auto& entry : connections) {
         if (const auto connection = entry.lock()) connection->check_client();
       }
+      // From the end of this round, which thousands of clients can extend beyond the interval.
+      next_heartbeat_time = Clock::now() + kHeartbeatInterval;
     }
-    if (sources[1].revents != 0) accept_connection(listener, connections, handlers, admission);
+    if (!pending_connections.empty()) {
+      start_connection_thread(pending_connections.front(), handlers, admission);
+      pending_connections.pop();
+    }
   }
 }
 
