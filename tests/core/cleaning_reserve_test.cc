@@ -30,6 +30,8 @@ class CleaningReserveTest : public RackFixture {
     {
       Node node = join_node(2);
       Session session = get_or_throw(node.open_session());
+      // It would close a partly filled segment whenever this thread is delayed between two puts.
+      detail::Access::get_member(node)->sealing.stop();
       for (std::size_t index = 0; index < victim_count * kValuesPerSegment; ++index)
         get_or_throw(put_value(session, index));
     }
