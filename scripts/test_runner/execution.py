@@ -6,8 +6,8 @@ import subprocess
 import tempfile
 import time
 from dataclasses import dataclass
-from pathlib import Path
 
+from capacity import read_processor_times
 from jobs import Job
 
 TIMEOUT_EXIT_CODE = 124
@@ -34,8 +34,7 @@ class Result:
 
 def read_steal_time_s() -> float:
     """Returns the mean over all processors since the boot."""
-    tick_count = int(Path("/proc/stat").read_text().split()[8])
-    return tick_count / os.sysconf("SC_CLK_TCK") / os.sysconf("SC_NPROCESSORS_ONLN")
+    return read_processor_times().steal_s / os.sysconf("SC_NPROCESSORS_ONLN")
 
 
 def get_outcome(job: Job, exit_code: int, output: str) -> str:

@@ -11,6 +11,7 @@ import sys
 import time
 from pathlib import Path
 
+from capacity import Capacity
 from costs import read_costs
 from execution import Result
 from jobs import BUILD_DIRECTORY, list_jobs
@@ -85,9 +86,10 @@ def main() -> int:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
 
     results, start_time = [], time.monotonic()
+    capacity = Capacity(arguments.cores)
     with TIME_LOG.open("w", buffering=1) as log:
         print(TIME_LOG_HEADER, file=log)
-        for result in run_jobs(jobs, read_costs(), arguments.cores):
+        for result in run_jobs(jobs, read_costs(), capacity.update_core_count):
             result = reject_unlisted_skip(result, arguments.allowed_skips)
             results.append(result)
             figures = (result.start_time - start_time, result.duration_s, result.processor_time_s,
@@ -98,7 +100,8 @@ def main() -> int:
                 print_failure(result)
             if len(results) % PROGRESS_INTERVAL == 0:
                 print(f"{len(results)} of {len(jobs)} tests ended after "
-                      f"{time.monotonic() - start_time:.0f} s", flush=True)
+                      f"{time.monotonic() - start_time:.0f} s, on {capacity.update_core_count():.0f} "
+                      "cores", flush=True)
     print_summary(results, arguments.stages)
     return int(has_listing_failed or not jobs or any(result.has_failed for result in results))
 

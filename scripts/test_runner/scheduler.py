@@ -16,6 +16,7 @@ from execution import Result, run_job
 from jobs import Job
 
 MIN_CORE_COUNT = 0.5
+POLL_INTERVAL_S = 1
 # A job with a deadline reserves this multiple, because its load comes in bursts.
 DEADLINE_FACTOR = 2
 # Jobs in real time leave this many cores unreserved, unless one needs them itself.
@@ -46,7 +47,7 @@ def compute_demand(job: Job, cost: Cost) -> Demand:
     return Demand(job, reserved_count, mean_count, cost.memory_gib)
 
 
-def run_jobs(jobs: list[Job], costs: dict[str, Cost], core_count: int,
+def run_jobs(jobs: list[Job], costs: dict[str, Cost], get_core_count: Callable[[], float],
              memory_gib: float = MEMORY_GIB,
              run: Callable[[Job], Result] = run_job) -> Iterator[Result]:
     """Yields the result of each job when it ends."""
@@ -58,7 +59,7 @@ def run_jobs(jobs: list[Job], costs: dict[str, Cost], core_count: int,
         queue.append(demand)
     running: dict[Future[Result], Demand] = {}
 
-    def can_start(demand: Demand) -> bool:
+    def can_start(demand: Demand, core_count: float) -> bool:
         if not running:
             return True
         demands = [demand, *running.values()]
@@ -71,11 +72,12 @@ def run_jobs(jobs: list[Job], costs: dict[str, Cost], core_count: int,
 
     executor = ThreadPoolExecutor(max_workers=len(jobs) + 1)
     while real_time or virtual_time or exclusive or running:
+        core_count = get_core_count()
         # No job passes the first of its queue, which would starve if it needs many cores.
         for queue in (real_time, virtual_time, exclusive):
-            while queue and can_start(queue[0]):
+            while queue and can_start(queue[0], core_count):
                 demand = queue.popleft()
                 running[executor.submit(run, demand.job)] = demand
-        for future in wait(running, return_when=FIRST_COMPLETED).done:
+        for future in wait(running, POLL_INTERVAL_S, FIRST_COMPLETED).done:
             del running[future]
             yield future.result()

@@ -11,6 +11,7 @@ import pytest
 from rack_driver import SOURCE_DIRECTORY
 
 sys.path.append(str(SOURCE_DIRECTORY / "scripts/test_runner"))
+from capacity import Capacity, ProcessorTimes  # noqa: E402
 from costs import Cost, read_costs  # noqa: E402
 from execution import run_job  # noqa: E402
 from jobs import Job  # noqa: E402
@@ -32,7 +33,7 @@ def record_schedule(jobs, costs, core_count):
         return job
 
     costs = {f"unit {name}": cost for name, cost in costs.items()}
-    assert sorted(run_jobs(jobs, costs, core_count, 10, run), key=jobs.index) == jobs
+    assert sorted(run_jobs(jobs, costs, lambda: core_count, 10, run), key=jobs.index) == jobs
     return snapshots
 
 
@@ -50,6 +51,25 @@ def test_schedule_respects_cores_memory_and_exclusive_jobs():
     for names in record_schedule(jobs, costs, 8):
         assert names == {"exclusive"} or "exclusive" not in names
         assert len({name[:-1] for name in names}) == len(names)
+
+
+def test_capacity_follows_the_steal_time():
+    times = ProcessorTimes(0, 0)
+    capacity = Capacity(32, lambda: times)
+
+    def add_samples(count, busy_s, steal_s):
+        nonlocal times
+        for _ in range(count):
+            times = ProcessorTimes(times.busy_s + busy_s, times.steal_s + steal_s)
+            core_count = capacity.update_core_count()
+        return core_count
+
+    assert add_samples(5, 31, 1) == 32
+    assert add_samples(1, 0, 1) == 32
+    assert add_samples(1, 24, 8) == pytest.approx(25.6)
+    assert add_samples(20, 24, 8) == 12
+    assert add_samples(3, 31, 1) == 15
+    assert add_samples(40, 31, 1) == 32
 
 
 @pytest.mark.parametrize("script, timeout_s, outcome", [
