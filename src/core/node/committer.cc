@@ -202,7 +202,11 @@ bool Committer::attempt_undecided_writes(std::span<Publish> publishes) {
     }
     if (blocked_hashes[bit]) continue;
     if (reservation_.contains_commit(reserved_filter, publish.commit)) {
-      if (!sections_.retains_references()) continue;
+      if (!sections_.retains_references()) {
+        // The next reservation may begin during this loop, and not contain the key.
+        blocked_hashes[bit] = !RACKPOOL_MUTANT(pass_reserved_write);
+        continue;
+      }
       deferred_filter_ = reserved_filter;
     }
     const auto has_same_key = [&](const Commit* other) { return probe.has_same_key(other->probe); };

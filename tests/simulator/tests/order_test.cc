@@ -2,6 +2,9 @@
 // features that they test, and must then find a violation.
 #include <gmock/gmock.h>
 
+#include "core/index/key_reservation.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "simulator/campaign.h"
 #include "simulator/engine/hooks.h"
 #include "simulator/rack/rack.h"
@@ -20,6 +23,7 @@ struct Features {
   bool reads_snapshots = true;
   bool checks_reads = true;
   bool has_devices = false;
+  Duration round_trip = 20us;
   const char* mutant = nullptr;
 };
 
@@ -57,7 +61,7 @@ RunResult run_scenario(std::uint64_t seed, const Features& features, Writer writ
                .segment_bytes = 4096},
       .cache_bytes = 1024,
       .links = {.is_remote = features.has_devices},
-      .schedule = {.round_trip = 20us, .slow_step_percent = 20},
+      .schedule = {.round_trip = features.round_trip, .slow_step_percent = 20},
       .device_count = features.has_devices ? 4 : Configuration().device_count};
   return run_script(configuration, nullptr, [&](World& world) {
     int running_count = 2;
@@ -183,6 +187,45 @@ Status write_around_condition_with_reads(Session& session, const Features& featu
   return {};
 }
 
+// Node 1 reserves so many other keys that the summary contains every key. It keeps changing the
+// reservation word and the filter's check, as other reservations would. While that check is wrong,
+// the key of node 0 counts as reserved.
+Status write_beside_reservations(Session& session, const Features& features, std::size_t node_index,
+                                 std::uint64_t round) {
+  if (node_index == 1) {
+    Member& member = detail::Access::get_state(session).get_member();
+    const Layout& layout = member.layout;
+    KeyFilter filter;
+    for (int index = 0; index < 128; ++index)
+      filter.add_key(layout, {layout, ObjectKind::value, {"t", std::to_string(index)}});
+    KeyReservation reservation(member.port, layout, member.membership.get_sections(),
+                               member.signals);
+    if (!reservation.try_reserve(filter, kAllOnes)) return {};
+    for (int count = 0; count < 10; ++count) {
+      const std::uint64_t addend = count % 2 == 0 ? kAllOnes : 1;
+      std::array<WordOperation, 2> additions{
+          {{WordOperation::Kind::fetch_add,
+            get_key_filter_offset(layout) + (sizeof(KeyFilter::Words) - kWordBytes), addend},
+           {WordOperation::Kind::fetch_add, layout.get_signal_offset(Signal::key_reservation),
+            addend << KeyFilter::kSummaryBits}}};
+      member.port.execute(additions);
+    }
+    reservation.release_keys();
+    return {};
+  }
+  for (std::uint64_t number = 4 * round; number < 4 * (round + 1); number += 2) {
+    const std::uint64_t last_number = number + 1;
+    std::array<Write, 2> writes{
+        {{kKeys[0], get_bytes(number)}, {kKeys[0], get_bytes(last_number)}}};
+    RACKPOOL_TRY(session.put_batch(writes));
+    Counters counters;
+    RACKPOOL_TRY(counters.load_values(session, features));
+    if (counters.numbers[0] != last_number)
+      return make_error(ErrorCode::corrupt, "an impossible state");
+  }
+  return {};
+}
+
 const auto kViolation = testing::EndsWith("an impossible state");
 
 TEST(OrderTest, SnapshotsSeeOrderedWritesInOrder) {
@@ -207,6 +250,16 @@ TEST(OrderTest, BatchAppliesWritesOfOneKeyInOrderAroundAConditionalWrite) {
     EXPECT_THAT(list_violations({}, writer, accept_any_state), testing::IsEmpty());
   EXPECT_THAT(list_violations({.mutant = "supersede_across_conditional_write"},
                               write_around_condition_with_reads, accept_any_state),
+              testing::Contains(testing::HasSubstr("an impossible state")));
+}
+
+TEST(OrderTest, BatchAppliesWritesOfOneKeyInOrderWhileReservationsChange) {
+  const Checker accept_any_state = [](const Counters&) { return true; };
+  Features features{.reads_snapshots = false, .has_devices = true, .round_trip = 8ms};
+  EXPECT_THAT(list_violations(features, write_beside_reservations, accept_any_state),
+              testing::IsEmpty());
+  features.mutant = "pass_reserved_write";
+  EXPECT_THAT(list_violations(features, write_beside_reservations, accept_any_state),
               testing::Contains(testing::HasSubstr("an impossible state")));
 }
 
