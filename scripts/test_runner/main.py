@@ -100,8 +100,8 @@ def main() -> int:
                 print_failure(result)
             if len(results) % PROGRESS_INTERVAL == 0:
                 print(f"{len(results)} of {len(jobs)} tests ended after "
-                      f"{time.monotonic() - start_time:.0f} s, on {capacity.update_core_count():.0f} "
-                      "cores", flush=True)
+                      f"{time.monotonic() - start_time:.0f} s, "
+                      f"on {capacity.update_core_count():.0f} cores", flush=True)
     print_summary(results, arguments.stages)
     return int(has_listing_failed or not jobs or any(result.has_failed for result in results))
 
