@@ -68,3 +68,18 @@ The script takes 2.1.9 while any suite has it, and afterwards warns and takes th
 |---|---|---|---|---|---|
 | 3408d57 | 201 s | 690 s | 184 s | 1,075 s | A real fence at a quota; a sanitizer's check without descriptors; torture at 1,000 nodes under 12% of steal time |
 | 4d8d6d7 | 55 s | 647 s | 87 s | 789 s | Two races in tests: one stopped a member beside its supervisor, and one compared the options of other tests' mounts |
+
+## Steal time
+
+Two runs of CI failed while the host withheld 8 to 41% of the processor time; the second failed at least 16 tests. Tests of half a second took 5 s there.
+
+| Option | Verdict |
+|---|---|
+| Repeat a test that failed under steal time, or excuse it | It would have hidden [a real bug](../bugs/backlog-without-heartbeats.md) |
+| Fewer cores for every run | It doubles the time of a run on a quiet host |
+| **Start fewer jobs while over 8% of the demanded time is stolen** | Chosen, down to 3/8 of the cores. By the table of costs, three stages take 709 s on 32 cores, 1,393 s on 16 and 1,923 s on 12 |
+
+The host cannot see that a job has idle priority, so those jobs used up the machine's share beside the tests with deadlines. The tests that had failed
+were also made independent of speed. The fixture of `CleaningReserveTest` expected full segments, but the sealer closes a segment whose writer is
+delayed; it now stops the sealer. `test_each_fault_kind_is_fenced_and_counted` expected three nodes to rejoin within 0.75 s, which nothing promises. It now
+checks that the offered load omits the faults, and covers the lookups that were made.

@@ -17,11 +17,11 @@ ExpiryTime to_expiry_time(milliseconds time) {
 ExpiryTime round_time_up(Duration time) {
   return to_expiry_time(std::chrono::ceil<milliseconds>(time));
 }
+}  // namespace
+
 ExpiryTime round_time_down(Duration time) {
   return to_expiry_time(std::chrono::floor<milliseconds>(time));
 }
-
-}  // namespace
 
 tl::unexpected<Error> PoolClock::make_missing_clock_error() {
   return make_error(ErrorCode::unavailable,

@@ -14,6 +14,8 @@
 
 namespace rackpool {
 
+[[nodiscard]] ExpiryTime round_time_down(Duration time);
+
 // Thread-safe. A request to the executor fails with `fenced` if the port is detached, and with
 // `unavailable` if that executor has no clock.
 class PoolClock {

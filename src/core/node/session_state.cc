@@ -42,12 +42,17 @@ void hide_value(Lookup& lookup) {
   lookup.result = make_error(ErrorCode::not_found);
 }
 
-// Returns the largest time if no value of `lookups` expires.
+constexpr ExpiryTime kNoExpiry{UINT64_MAX};
+
+ExpiryTime get_expiry(const Lookup& lookup) {
+  return lookup.result ? remove_placeholder_bit(lookup.result->expiry) : ExpiryTime::never;
+}
+
+// Returns kNoExpiry if no value of `lookups` expires.
 ExpiryTime find_earliest_expiry(std::span<const Lookup> lookups) {
-  ExpiryTime time{UINT64_MAX};
+  ExpiryTime time = kNoExpiry;
   for (const Lookup& lookup : lookups) {
-    if (lookup.result && lookup.result->expiry != ExpiryTime::never)
-      time = std::min(time, remove_placeholder_bit(lookup.result->expiry));
+    if (get_expiry(lookup) != ExpiryTime::never) time = std::min(time, get_expiry(lookup));
   }
   return time;
 }
@@ -156,9 +161,6 @@ Status SessionState::erase_expired_values(std::span<Lookup> lookups,
   // The first repetition begins after `time`. A version that only a later one finds had therefore
   // expired before its publication, as a tombstone has.
   constexpr int kMaxRepetitionCount = 2;
-  const auto get_expiry = [](const Lookup& lookup) {
-    return lookup.result ? remove_placeholder_bit(lookup.result->expiry) : ExpiryTime::never;
-  };
   const Result<ExpiryTime> time = member_->clock.confirm_expiries(lookups, get_expiry);
   if (!time) {
     RACKPOOL_TRY(end_lookups(lookups, /*is_complete=*/true));
@@ -282,6 +284,7 @@ Status SessionState::read_unexpired_batch(std::span<Lookup> lookups) {
   Status status = read_batch(lookups);
   if (reader_.take_found_expiry() && status) [[unlikely]] {
     status = erase_expired_values(lookups, [&] { return read_batch(lookups); });
+    if (status && !is_read_only()) status = hide_expired_publishes(lookups);
     hide_placeholders(lookups);
   }
   return status;
@@ -293,34 +296,66 @@ Status SessionState::get_snapshot(std::span<Lookup> lookups) {
   return status;
 }
 
-// The instant of a snapshot is the start of its last pass. A value that expired after that instant
-// must stay in the results.
-Result<bool> SessionState::hide_overdue_values(std::span<Lookup> lookups) {
-  // Saves a short snapshot the erases. With the clock's error, it is within the promised 1 s.
-  constexpr Duration kMaxExpiryDelay = std::chrono::milliseconds(250);
-  RACKPOOL_ASSIGN(bounds, member_->clock.estimate_time());
-  const Duration pass_time = bounds.lower - (member_->runtime.get_uptime() - pass_start_uptime_);
-  const ExpiryTime max_expiry{static_cast<std::uint64_t>(
-      std::max(pass_time - kMaxExpiryDelay, Duration::zero()) / std::chrono::milliseconds(1))};
-  const auto is_overdue = [&](const Lookup& lookup) {
-    return find_earliest_expiry({&lookup, 1}) <= max_expiry;
+// Other calls erase the values of an atomic publish one by one once they have expired. So a pass
+// that misses one must hide the others, by a time from after that pass.
+Status SessionState::hide_expired_publishes(std::span<Lookup> lookups) {
+  const auto is_absent = [](const Lookup& lookup) {
+    return has_error(lookup.result, ErrorCode::not_found);
   };
-  std::vector<Lookup> overdue_lookups;
-  for (const Lookup& lookup : lookups) {
-    if (is_overdue(lookup)) overdue_lookups.push_back({lookup.key});
+  for (RetryLimit limit(member_->runtime, member_->layout, sections_);
+       reader_.get_trace().digest != 0 && std::ranges::any_of(lookups, is_absent);) {
+    const Result<bool> is_hidden =
+        member_->clock.confirm_expiries(lookups, get_expiry).and_then([&](ExpiryTime time) {
+          return hide_expired_values(lookups, time);
+        });
+    if (is_hidden && *is_hidden) return {};
+    if (!is_hidden || !limit.allows_retry()) return end_lookups(lookups, /*is_complete=*/false);
+    clear_outputs(lookups);
+    RACKPOOL_TRY(read_batch(lookups));
+    std::ignore = reader_.take_found_expiry();
+    RACKPOOL_TRY(erase_expired_values(lookups, [&] { return read_batch(lookups); }));
   }
-  if (overdue_lookups.empty()) return true;
+  return {};
+}
+
+Result<bool> SessionState::hide_expired_values(std::span<Lookup> lookups, ExpiryTime time) {
+  const auto has_expired = [&](const Lookup& lookup) {
+    return find_earliest_expiry({&lookup, 1}) <= time;
+  };
+  std::vector<Lookup> expired_lookups;
+  for (const Lookup& lookup : lookups) {
+    if (has_expired(lookup)) expired_lookups.push_back({lookup.key});
+  }
+  if (expired_lookups.empty()) return true;
   // This erases them, unless a write that had checked the expiry in time has replaced one.
-  RACKPOOL_TRY(look_up_with_placeholders(overdue_lookups));
-  for (const Lookup& lookup : overdue_lookups) {
+  RACKPOOL_TRY(look_up_with_placeholders(expired_lookups));
+  for (const Lookup& lookup : expired_lookups) {
     if (lookup.result) return false;
     if (!has_error(lookup.result, ErrorCode::not_found))
       return tl::unexpected(lookup.result.error());
   }
   for (Lookup& lookup : lookups) {
-    if (is_overdue(lookup)) hide_value(lookup);
+    if (has_expired(lookup)) hide_value(lookup);
   }
   return true;
+}
+
+Result<ExpiryTime> SessionState::request_time_if_due(ExpiryTime expiry) {
+  if (expiry == kNoExpiry) return ExpiryTime::never;
+  RACKPOOL_ASSIGN(bounds, member_->clock.estimate_time());
+  if (expiry > round_time_down(bounds.upper)) return ExpiryTime::never;
+  return member_->clock.request_time().map(round_time_down);
+}
+
+// The instant of a snapshot is the start of its last pass. A value that expired after that instant
+// must stay in the results.
+Result<bool> SessionState::hide_overdue_values(std::span<Lookup> lookups, ExpiryTime reached_time) {
+  // Covers the error of the estimate, within the promised 1 s.
+  constexpr Duration kMaxExpiryDelay = std::chrono::milliseconds(250);
+  RACKPOOL_ASSIGN(bounds, member_->clock.estimate_time());
+  const Duration pass_time = bounds.lower - (member_->runtime.get_uptime() - pass_start_uptime_);
+  const Duration overdue_time = std::max(pass_time - kMaxExpiryDelay, Duration::zero());
+  return hide_expired_values(lookups, std::max(reached_time, round_time_down(overdue_time)));
 }
 
 // A valid pass has found the atomic versions that its keys had when it began. So have the other
@@ -332,7 +367,7 @@ Status SessionState::get_snapshot_with_placeholders(std::span<Lookup> lookups, T
   // A reservation needs about this many to take effect.
   constexpr int kMinFailureCount = 8;
   if (lookups.size() <= 1) return look_up_with_placeholders(lookups);
-  ExpiryTime unexpired_time{UINT64_MAX};
+  ExpiryTime unexpired_time = kNoExpiry;
   const auto repeat_pass = [&] {
     pass_start_uptime_ = member_->runtime.get_uptime();
     return read_batch(lookups);
@@ -357,6 +392,11 @@ Status SessionState::get_snapshot_with_placeholders(std::span<Lookup> lookups, T
   SnapshotReservation reservation(*member_, writer_.get_reservation());
   for (int failure_count = 1;; ++failure_count) {
     const std::uint64_t previous_digest = reader_.get_trace().get_plain_digest();
+    // No key of a valid pass is erased after this time, which thus includes the expiry of each
+    // atomic publish that the pass misses in part.
+    const ExpiryTime earliest_expiry = is_read_only() ? kNoExpiry : find_earliest_expiry(lookups);
+    const Result<ExpiryTime> reached_time = request_time_if_due(earliest_expiry);
+    if (!reached_time) return end_lookups(lookups, /*is_complete=*/false);
     clear_outputs(lookups);
     RACKPOOL_TRY(read_keys(repeat_pass));
     const AbsenceValidator::Outcome outcome = absences.validate_pass();
@@ -365,10 +405,13 @@ Status SessionState::get_snapshot_with_placeholders(std::span<Lookup> lookups, T
                               outcome != AbsenceValidator::Outcome::changed;
     if (is_unchanged && outcome == AbsenceValidator::Outcome::valid) {
       if (is_read_only()) return erase_expired_values(lookups, repeat_pass);
-      if (unexpired_time == ExpiryTime{UINT64_MAX}) return {};
-      const Result<bool> is_hidden = hide_overdue_values(lookups);
-      if (!is_hidden) return end_lookups(lookups, /*is_complete=*/false);
-      if (*is_hidden) return {};
+      if (unexpired_time == kNoExpiry) return {};
+      // An atomic publish that the previous pass had not found may be due.
+      if (*reached_time != ExpiryTime::never || find_earliest_expiry(lookups) >= earliest_expiry) {
+        const Result<bool> is_hidden = hide_overdue_values(lookups, *reached_time);
+        if (!is_hidden) return end_lookups(lookups, /*is_complete=*/false);
+        if (*is_hidden) return {};
+      }
     }
     if (!limit.allows_retry() ||
         (failure_count >= kMinFailureCount && member_->runtime.get_time() >= deadline))

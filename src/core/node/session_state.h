@@ -47,9 +47,16 @@ class SessionState : public ProcessLocalState<SessionState> {
   // Erases each key whose value has expired, for a read. It does not finish the asynchronous puts,
   // which may wait for space. In a read-only pool it succeeds without effect.
   [[nodiscard]] Status erase_expired_keys(std::span<const Key> keys);
-  // Erases and hides the values that had expired well before the latest pass over `lookups`.
-  // Returns false, with `lookups` unchanged, if one of those keys has a value again.
-  [[nodiscard]] Result<bool> hide_overdue_values(std::span<Lookup> lookups);
+  [[nodiscard]] Status hide_expired_publishes(std::span<Lookup> lookups);
+  // Erases and hides the values that had expired at `time`, which the pool has reached. Returns
+  // false, with `lookups` unchanged, if one of those keys has a value again.
+  [[nodiscard]] Result<bool> hide_expired_values(std::span<Lookup> lookups, ExpiryTime time);
+  // The same for `reached_time`, or for well before the latest pass over `lookups` if that is
+  // later.
+  [[nodiscard]] Result<bool> hide_overdue_values(std::span<Lookup> lookups,
+                                                 ExpiryTime reached_time);
+  // Returns the pool's time, or `never` without a request if that has not reached `expiry`.
+  [[nodiscard]] Result<ExpiryTime> request_time_if_due(ExpiryTime expiry);
   // Opens a section for the application, in which no lookup will allocate.
   void begin_read();
   // Reads a range of an object that the open section has found.

@@ -226,6 +226,32 @@ Status write_beside_reservations(Session& session, const Features& features, std
   return {};
 }
 
+// Node 0 publishes two pairs of keys, which expire one after the other. Node 1 reads the first key
+// of each pair, and so erases it once it has expired.
+Status publish_expiring_pairs(Session& session, const Features& features, std::size_t node_index,
+                              std::uint64_t round) {
+  if (node_index == 1) {
+    for (std::size_t count = 0; count < 24; ++count)
+      std::ignore = session.get_string(kKeys[count % 2 * 2]);
+    return {};
+  }
+  RACKPOOL_ASSIGN(expiry, session.compute_expiry(40 * features.round_trip));
+  const ExpiryTime later_expiry{to_integer(expiry) + round};
+  std::array<Write, kKeys.size()> writes;
+  for (std::size_t index = 0; index < kKeys.size(); ++index) {
+    writes[index] = {.key = kKeys[index],
+                     .value = get_bytes(round),
+                     .expiry = index < 2 ? expiry : later_expiry};
+  }
+  RACKPOOL_TRY(session.put_atomic(writes));
+  detail::Access::get_state(session).get_member().runtime.sleep_for(80 * features.round_trip);
+  return {};
+}
+
+bool has_equal_pairs(const Counters& counters) {
+  return counters.numbers[0] == counters.numbers[1] && counters.numbers[2] == counters.numbers[3];
+}
+
 const auto kViolation = testing::EndsWith("an impossible state");
 
 TEST(OrderTest, SnapshotsSeeOrderedWritesInOrder) {
@@ -261,6 +287,17 @@ TEST(OrderTest, BatchAppliesWritesOfOneKeyInOrderWhileReservationsChange) {
   features.mutant = "pass_reserved_write";
   EXPECT_THAT(list_violations(features, write_beside_reservations, accept_any_state),
               testing::Contains(testing::HasSubstr("an impossible state")));
+}
+
+TEST(OrderTest, BatchSeesAllOrNoneOfAnExpiringPublish) {
+  EXPECT_THAT(list_violations({.reads_snapshots = false, .round_trip = 1ms}, publish_expiring_pairs,
+                              has_equal_pairs),
+              testing::IsEmpty());
+}
+
+TEST(OrderTest, SnapshotSeesAllOrNoneOfAnExpiringPublish) {
+  EXPECT_THAT(list_violations({.round_trip = 1ms}, publish_expiring_pairs, has_equal_pairs),
+              testing::IsEmpty());
 }
 
 TEST(OrderTest, ChecksPreventWriteSkew) {
