@@ -192,6 +192,9 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Reads failed, waited or repeated because of expired values](bugs/reads-failed-at-expired-values.md)
 - [More than 1,024 values followed a `visit` that returned false](bugs/resumed-scan-exceeded-its-bound.md)
 - [A slow snapshot returned an expired value](bugs/slow-snapshot-returned-an-expired-value.md)
+- [A batch saw part of an atomic publish whose keys expire together](bugs/batch-saw-part-of-an-expiring-publish.md)
+- [A batch applied two writes of one key in reverse order](bugs/batch-passed-a-reserved-write.md)
+- [A busy node was reported as unresponsive](bugs/backlog-without-heartbeats.md)
 - [A snapshot delayed other tenants' writes](bugs/snapshot-delayed-other-tenants.md)
 - [A snapshot of expiring keys hung](bugs/snapshot-of-expiring-keys-hung.md)
 - [A stopped uptime made values expire early](bugs/stopped-uptime-expired-early.md)
