@@ -115,7 +115,11 @@ void ValueScanner::find_candidates() {
   }
   last_range_ = {first_slot, index * kWordBytes};
   skip_to_bucket(next_bucket_ + index / kWordsPerLine);
-  step_bucket_count_ = std::min(index / kWordsPerLine * 5 / 4 + 1, kMaxStepBucketCount);
+  const bool is_sparse = index == words_.size() && 8 * candidates_.size() <= kMaxStepObjectCount &&
+                         8 * total_bytes <= kMaxStepBytes;
+  const std::uint64_t bucket_count = index / kWordsPerLine;
+  step_bucket_count_ =
+      std::min(is_sparse ? 4 * bucket_count : bucket_count * 5 / 4 + 1, kMaxStepBucketCount);
 
   if (objects_.size() < total_bytes) objects_.resize(total_bytes);
   std::byte* buffer = objects_.data();

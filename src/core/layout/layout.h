@@ -74,7 +74,7 @@ enum class Signal : std::uint64_t {
   value_priority,
   // Under pressure, some node has unlinked a block.
   reclamation,
-  // The log of core/membership/fence_log.h has new entries.
+  // core/membership/fence_log.h has new entries, or an own quota has changed; see TenantTable.
   fence,
   // Lock words may be lost; see core/locks/lock_recovery.h.
   lock_loss,

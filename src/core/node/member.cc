@@ -141,6 +141,19 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
     allocator.record_waiters();
   }
   handle_recount_word(RecountWord::decode(signals.get_value(Signal::tenant_recount)));
+  tenant_accounts.observe_quota_serial(signals.get_value(Signal::fence) >>
+                                       TenantTable::kQuotaSerialShift);
+}
+
+// A node acknowledges an epoch before it polls, so only its next epoch proves that poll.
+Status Member::wait_for_polls() {
+  const Epoch epoch = membership.load_epoch();
+  RACKPOOL_TRY(check_attached());
+  while (!membership.has_grace_period_ended(epoch + 2)) {
+    runtime.sleep_for(layout.parameters.tick_interval);
+    RACKPOOL_TRY(check_attached());
+  }
+  return {};
 }
 
 // Only the node that advances the epoch begins a recount.

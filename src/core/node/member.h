@@ -75,6 +75,9 @@ struct Member {
     }
     return make_fenced_error();
   }
+  // Returns once each node that is not fenced has polled the signals and the pool's size since the
+  // call. The caller has no open read section.
+  [[nodiscard]] Status wait_for_polls();
   [[nodiscard]] SpaceEstimate estimate_space() { return {layout, segments, runtime.get_random()}; }
   void report_event(NodeEvent::Kind kind, Incarnation incarnation, std::string reason) const;
 

@@ -21,17 +21,6 @@ Result<Member*> refresh_member(Session& session) {
   return &member;
 }
 
-// A node acknowledges an epoch before it loads the size, so only its next epoch proves that load.
-Status wait_for_adoption(Member& member) {
-  const Epoch epoch = member.membership.load_epoch();
-  RACKPOOL_TRY(member.check_attached());
-  while (!member.membership.has_grace_period_ended(epoch + 2)) {
-    member.runtime.sleep_for(member.layout.parameters.tick_interval);
-    RACKPOOL_TRY(member.check_attached());
-  }
-  return {};
-}
-
 tl::unexpected<Error> make_refusal_error(const Layout& layout, std::uint64_t segment_count,
                                          GrowthRefusal refusal) {
   const std::uint64_t pool_bytes = segment_count << layout.geometry.segment_shift;
@@ -151,14 +140,14 @@ Status grow_pool_bytes(Session& session, std::uint64_t pool_bytes,
   Member& member = detail::Access::get_state(session).get_member();
   RACKPOOL_TRY(request_segments(member, pool_bytes >> member.layout.geometry.segment_shift,
                                 report_progress));
-  return wait_for_adoption(member);
+  return member.wait_for_polls();
 }
 
 Status grow_node_count(Session& session, std::uint64_t node_count) {
   RACKPOOL_TRY(check_node_count(session, node_count));
   Member& member = detail::Access::get_state(session).get_member();
   raise_node_count(member.port, member.layout, node_count);
-  return wait_for_adoption(member);
+  return member.wait_for_polls();
 }
 
 }  // namespace rackpool

@@ -107,7 +107,8 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
       objects_(port_, layout_, member.heap, allocator_, member.signals, member.next_sequence),
       committer_(port_, layout_, member.runtime, member.membership, member.signals, sections,
                  index_, objects_),
-      quota_(layout_, member.runtime, member.tenant_accounts) {}
+      quota_(layout_, member.runtime, member.tenant_accounts),
+      expiry_search_(member, sections) {}
 
 [[gnu::always_inline]] inline void SessionWriter::prepare_value(
     Publish& publish, const Key& key, KeyHasher& hasher, Bytes value,
@@ -117,12 +118,50 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
   publish.commit.may_insert = publish.account->may_insert.load(std::memory_order_relaxed);
 }
 
+bool SessionWriter::erase_until_admitted(TenantAccount& account, std::string_view tenant,
+                                         const std::function<bool()>& try_admit,
+                                         Duration& wait_duration) {
+  const auto erase_key = [&](const Key& key) {
+    return erase_expired_version({layout_, ObjectKind::value, key}, account) != Outcome::retry;
+  };
+  const auto flush_and_admit = [&] {
+    quota_.flush_account(account);
+    return try_admit();
+  };
+  return expiry_search_.run_search({tenant, account, erase_key, flush_and_admit}, wait_duration);
+}
+
+[[gnu::always_inline]] inline bool SessionWriter::admit_blocks(TenantAccount& account,
+                                                               std::string_view tenant,
+                                                               const QuotaWriter::Charge& charge,
+                                                               Duration& wait_duration) {
+  if (quota_.admit_blocks(account, charge, wait_duration)) [[likely]] {
+    return true;
+  }
+  if (!charge.may_wait || !expiry_search_.is_due(account, wait_duration)) return false;
+  objects_.begin_commit();
+  const bool is_admitted = erase_until_admitted(
+      account, tenant, [&] { return quota_.admit_blocks(account, charge, wait_duration); },
+      wait_duration);
+  // The refused charge keeps the node from departing until its changes are recorded.
+  objects_.end_commits();
+  return is_admitted;
+}
+
+bool SessionWriter::confirm_insert(const Publish& publish, Duration& wait_duration) {
+  TenantAccount& account = *publish.account;
+  const auto try_admit = [&] { return quota_.confirm_insert(account); };
+  return try_admit() ||
+         (expiry_search_.is_due(account, wait_duration) &&
+          erase_until_admitted(account, publish.commit.probe.key.tenant, try_admit, wait_duration));
+}
+
 [[gnu::always_inline]] inline Status SessionWriter::charge_quota(const PublishRun& run,
                                                                  bool may_wait,
                                                                  Duration& wait_duration) {
   const Publish& first = run.publishes[0];
-  if (quota_.admit_blocks(*first.account, {run.bytes, run.max_block_bytes, may_wait},
-                          wait_duration)) [[likely]] {
+  if (admit_blocks(*first.account, first.commit.probe.key.tenant,
+                   {run.bytes, run.max_block_bytes, may_wait}, wait_duration)) [[likely]] {
     return {};
   }
   if (sections_.is_open()) {
@@ -135,13 +174,14 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
                                       run.max_block_bytes);
 }
 
-[[gnu::always_inline]] inline void SessionWriter::complete_value(Publish& publish) {
+[[gnu::always_inline]] inline void SessionWriter::complete_value(Publish& publish,
+                                                                 Duration& wait_duration) {
   Commit& commit = publish.commit;
   if (commit.outcome == Outcome::retry) committer_.commit_one(commit);
   if (commit.outcome == Outcome::expired) [[unlikely]] {
     retry_after_expiry(commit, *publish.account);
   }
-  if (commit.outcome == Outcome::over_quota && quota_.confirm_insert(*publish.account))
+  if (commit.outcome == Outcome::over_quota && confirm_insert(publish, wait_duration))
       [[unlikely]] {
     commit.may_insert = true;
     committer_.commit_one(commit);
@@ -202,7 +242,7 @@ Result<Version> SessionWriter::put_value(const Key& key, Bytes value,
     return refuse_put(status);
   if (const Status status = objects_.append_values(run, may_wait, wait_duration); !status)
     return refuse_put(status);
-  complete_value(publish);
+  complete_value(publish, wait_duration);
   end_commits();
   if (commit.outcome != Outcome::committed) RACKPOOL_TRY(get_commit_status(commit.outcome));
   return publish.header.get_version(layout_);
@@ -294,7 +334,8 @@ Result<std::uint64_t> SessionWriter::add_draft(const Key& key, std::size_t value
   Duration wait_duration{};
   quota_.begin_writes();
   TenantAccount& account = quota_.get_account(get_tenant_id(layout_, key.tenant));
-  const bool is_admitted = quota_.admit_blocks(account, {bytes, bytes, may_wait}, wait_duration);
+  const bool is_admitted =
+      admit_blocks(account, key.tenant, {bytes, bytes, may_wait}, wait_duration);
   quota_.end_writes();
   if (!is_admitted) return allocator_.refuse_over_quota(key.tenant, account.own_max_bytes, bytes);
   RACKPOOL_TRY(allocator_.add_draft({ObjectKind::value, bytes, may_wait}));
@@ -394,7 +435,7 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, BatchState& batch)
     if (status) count += append_further_runs(remaining.subspan(count), batch);
     if (defers_runs) send_deferred_runs();
     if (status) {
-      commit_group(remaining.first(count));
+      commit_group(remaining.first(count), batch.wait_duration);
     } else {
       quota_.end_writes();
       for (const Publish& publish : run.publishes)
@@ -456,7 +497,7 @@ std::size_t SessionWriter::append_further_runs(std::span<Publish> publishes,
 }
 
 // The writes that the shared attempt leaves undecided are committed one at a time, in order.
-void SessionWriter::commit_group(std::span<Publish> publishes) {
+void SessionWriter::commit_group(std::span<Publish> publishes, Duration& wait_duration) {
   const SectionStack::PacedCall call(sections_);
   const bool is_ordered = std::ranges::any_of(
       publishes, [](const Publish& publish) { return publish.write->follows_previous; });
@@ -469,7 +510,7 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
       const std::size_t count = std::min({window_size, remaining.size(), kMaxGroupSize});
       window_size = 2 * committer_.attempt_in_order(remaining.first(count)) + kMinWindowSize;
     }
-    complete_value(publish);
+    complete_value(publish, wait_duration);
     Result<Version>& result = publish.write->result;
     if (!result) result.emplace();
     *result = publish.header.get_version(layout_);
@@ -579,7 +620,7 @@ Status SessionWriter::publish_atomic(std::span<Publish> publishes) {
     status = objects_.append_values(run, !sections_.is_open(), wait_duration);
     if (status) appended_count += run.publishes.size();
   }
-  const Outcome outcome = status ? commit_atomic(publishes) : Outcome::retry;
+  const Outcome outcome = status ? commit_atomic(publishes, wait_duration) : Outcome::retry;
   for (const Publish& publish : publishes.first(appended_count)) {
     if (outcome == Outcome::committed) {
       quota_.record_commit(*publish.account, publish.commit.object, publish.commit.unlinked);
@@ -594,7 +635,7 @@ Status SessionWriter::publish_atomic(std::span<Publish> publishes) {
   return get_atomic_status(publishes, outcome);
 }
 
-Outcome SessionWriter::commit_atomic(std::span<Publish> publishes) {
+Outcome SessionWriter::commit_atomic(std::span<Publish> publishes, Duration& wait_duration) {
   for (bool has_confirmed_inserts = false;;) {
     const Outcome outcome = committer_.commit_transaction(publishes);
     const bool needs_confirmation =
@@ -603,7 +644,7 @@ Outcome SessionWriter::commit_atomic(std::span<Publish> publishes) {
     for (Publish& publish : publishes) {
       Commit& commit = publish.commit;
       if (needs_confirmation && !commit.may_insert)
-        commit.may_insert = quota_.confirm_insert(*publish.account);
+        commit.may_insert = confirm_insert(publish, wait_duration);
       if (commit.outcome == Outcome::expired &&
           erase_expired_version(commit.probe, *publish.account) == Outcome::retry)
         return Outcome::retry;

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "core/node/committer.h"
+#include "core/node/expiry_search.h"
 #include "core/node/page_write.h"
 #include "core/quota/quota_writer.h"
 
@@ -72,10 +73,18 @@ class SessionWriter {
 
   void prepare_value(Publish& publish, const Key& key, KeyHasher& hasher, Bytes value,
                      const std::optional<Version>& expected, ExpiryTime expiry);
+  // Both are as in QuotaWriter, but erase the tenant's expired values before they refuse. The first
+  // runs outside a commit, and the second inside.
+  bool admit_blocks(TenantAccount& account, std::string_view tenant,
+                    const QuotaWriter::Charge& charge, Duration& wait_duration);
+  bool confirm_insert(const Publish& publish, Duration& wait_duration);
+  // As ExpirySearch::run_search. `try_admit` follows a flush of `account`.
+  bool erase_until_admitted(TenantAccount& account, std::string_view tenant,
+                            const std::function<bool()>& try_admit, Duration& wait_duration);
   // Fails with `full` or `fenced`.
   Status charge_quota(const PublishRun& run, bool may_wait, Duration& wait_duration);
   // Commits `publish` unless an attempt has decided it, and counts or discards its object.
-  void complete_value(Publish& publish);
+  void complete_value(Publish& publish, Duration& wait_duration);
   // Repeats `commit` for as long as its outcome is `expired`, after erasing that version.
   void retry_after_expiry(Commit& commit, TenantAccount& account);
   // Returns `retry` after a timeout or a fence.
@@ -94,7 +103,7 @@ class SessionWriter {
   // Charges and appends further runs without waiting. Returns the number of their publishes.
   std::size_t append_further_runs(std::span<Publish> publishes, const BatchState& batch);
   void send_deferred_runs();
-  void commit_group(std::span<Publish> publishes);
+  void commit_group(std::span<Publish> publishes, Duration& wait_duration);
 
   Status check_page(const Key& key, std::size_t page_size) const;
   // Stores or refuses a non-empty prefix of `publishes`, and returns its size. In this and the next
@@ -108,7 +117,7 @@ class SessionWriter {
   Status charge_atomic(std::span<Publish> publishes, Duration& wait_duration);
   Status publish_atomic(std::span<Publish> publishes);
   // Commits the appended `publishes` in one transaction.
-  Commit::Outcome commit_atomic(std::span<Publish> publishes);
+  Commit::Outcome commit_atomic(std::span<Publish> publishes, Duration& wait_duration);
 
   Status get_commit_status(Commit::Outcome outcome);
   Status get_atomic_status(std::span<const Publish> publishes, Commit::Outcome outcome);
@@ -126,6 +135,7 @@ class SessionWriter {
   ObjectAppender objects_;
   Committer committer_;
   QuotaWriter quota_;
+  ExpirySearch expiry_search_;
   // Scratch for one call.
   std::vector<Publish> publishes_;
 };

@@ -35,6 +35,31 @@ Status store_quota_record(Session& session, std::string_view tenant, const OwnQu
   return has_error(status, ErrorCode::not_found) ? Status() : status;
 }
 
+Status store_own_quota(Session& session, std::string_view tenant, std::uint64_t max_bytes,
+                       std::uint64_t max_key_count) {
+  RACKPOOL_TRY(check_key(ObjectKind::value, {tenant, "key"}));
+  RACKPOOL_TRY(session.check_attached());
+  Member& member = get_member(session);
+  if (member.layout.parameters.tenant_quota_percent == 100) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the pool enforces no quotas, because its tenant_quota_percent is 100");
+  }
+  if (std::cmp_greater_equal(std::max(max_bytes, max_key_count), tenant_format::kMaxCount)) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("a limit must be below ", tenant_format::kMaxCount));
+  }
+  const OwnQuota quota{static_cast<std::int64_t>(max_bytes),
+                       static_cast<std::int64_t>(max_key_count)};
+  RACKPOOL_TRY(store_quota_record(session, tenant, quota));
+  if (member.tenants.try_store_quota(get_tenant_id(member.layout, tenant), quota)) return {};
+  if (const Status status = session.check_attached(); !status)
+    return make_error(ErrorCode::outcome_unknown, status.error().message);
+  RACKPOOL_TRY(store_quota_record(session, tenant, {}));
+  return make_error(ErrorCode::full,
+                    concatenate("the tenant's part of the quota table is full: ", kTenantsPerBucket,
+                                " other tenants with own quotas share it"));
+}
+
 }  // namespace
 
 std::uint64_t compute_tenant_id(Session& session, std::string_view tenant) {
@@ -73,27 +98,10 @@ Result<std::vector<TenantQuota>> list_tenant_quotas(Session& session) {
 
 Status set_own_quota(Session& session, std::string_view tenant, std::uint64_t max_bytes,
                      std::uint64_t max_key_count) {
-  RACKPOOL_TRY(check_key(ObjectKind::value, {tenant, "key"}));
-  RACKPOOL_TRY(session.check_attached());
-  Member& member = get_member(session);
-  if (member.layout.parameters.tenant_quota_percent == 100) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the pool enforces no quotas, because its tenant_quota_percent is 100");
-  }
-  if (std::cmp_greater_equal(std::max(max_bytes, max_key_count), tenant_format::kMaxCount)) {
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate("a limit must be below ", tenant_format::kMaxCount));
-  }
-  const OwnQuota quota{static_cast<std::int64_t>(max_bytes),
-                       static_cast<std::int64_t>(max_key_count)};
-  RACKPOOL_TRY(store_quota_record(session, tenant, quota));
-  if (member.tenants.try_store_quota(get_tenant_id(member.layout, tenant), quota)) return {};
-  if (const Status status = session.check_attached(); !status)
+  RACKPOOL_TRY(store_own_quota(session, tenant, max_bytes, max_key_count));
+  if (const Status status = get_member(session).wait_for_polls(); !status)
     return make_error(ErrorCode::outcome_unknown, status.error().message);
-  RACKPOOL_TRY(store_quota_record(session, tenant, {}));
-  return make_error(ErrorCode::full,
-                    concatenate("the tenant's part of the quota table is full: ", kTenantsPerBucket,
-                                " other tenants with own quotas share it"));
+  return {};
 }
 
 Result<QuotaTable> load_quota_table(Session& session) {
@@ -107,7 +115,7 @@ Result<QuotaTable> load_quota_table(Session& session) {
 Status apply_quota_record(Session& session, std::string_view tenant, Bytes record) {
   const std::optional<OwnQuota> quota = decode_quota_record(record);
   if (!quota) return make_error(ErrorCode::invalid_argument, "the quota's record is malformed");
-  return set_own_quota(session, tenant, quota->max_bytes, quota->max_key_count);
+  return store_own_quota(session, tenant, quota->max_bytes, quota->max_key_count);
 }
 
 }  // namespace rackpool

@@ -30,14 +30,13 @@ struct TenantQuota {
 [[nodiscard]] Result<TenantQuota> load_tenant_quota(Session& session, std::string_view tenant);
 // Returns the tenants that have values, in no order.
 [[nodiscard]] Result<std::vector<TenantQuota>> list_tenant_quotas(Session& session);
-// A limit of zero selects the pool's. Each node applies them when it next reports the tenant's
-// usage.
+// A limit of zero selects the pool's. It returns once every node that is not fenced applies them.
 [[nodiscard]] Status set_own_quota(Session& session, std::string_view tenant,
                                    std::uint64_t max_bytes, std::uint64_t max_key_count);
 
 // `session` must outlive the result.
 [[nodiscard]] Result<QuotaTable> load_quota_table(Session& session);
-// As `set_own_quota`, with the limits of a value of kQuotaTenant.
+// As `set_own_quota`, with the limits of a value of kQuotaTenant. It does not wait for the nodes.
 [[nodiscard]] Status apply_quota_record(Session& session, std::string_view tenant, Bytes record);
 
 }  // namespace rackpool

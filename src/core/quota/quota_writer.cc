@@ -81,12 +81,17 @@ bool QuotaWriter::admit_pending_blocks(TenantAccount& account, const Charge& cha
   }
 }
 
+void QuotaWriter::flush_account(TenantAccount& account) {
+  add_changes(account, {});
+  confirmed_account_ = &account;
+  accounts_.flush_account(account, std::exchange(changes_, {}));
+}
+
 bool QuotaWriter::confirm_insert(TenantAccount& account) {
   add_changes(account, {});
-  if (std::exchange(confirmed_account_, &account) != &account || changes_ != TenantUsage{})
-    accounts_.flush_account(account, std::exchange(changes_, {}));
+  if (confirmed_account_ != &account || changes_ != TenantUsage{}) flush_account(account);
   own_max_key_count_ = account.own_max_key_count.load(std::memory_order_relaxed);
-  return account.may_insert.load(std::memory_order_relaxed);
+  return account.is_below_key_limit.load(std::memory_order_relaxed);
 }
 
 void QuotaWriter::select_account(TenantAccount* account) {

@@ -53,6 +53,8 @@ class QuotaWriter {
   }
   // Returns whether the tenant may add a key, by a total from this call.
   [[nodiscard]] bool confirm_insert(TenantAccount& account);
+  // Adds the changes so far to the table, and loads the tenant's total.
+  void flush_account(TenantAccount& account);
   // The OwnQuota::max_key_count of the account that `confirm_insert` has last seen.
   [[nodiscard]] std::int64_t get_own_max_key_count() const { return own_max_key_count_; }
   // Counts a commit that has replaced `unlinked` with `linked`. Either may be empty.
@@ -108,7 +110,7 @@ class QuotaWriter {
   bool has_work_ = false;
   TenantAccount* changed_account_ = nullptr;
   TenantUsage changes_;
-  // The account whose total `confirm_insert` has last loaded.
+  // The account whose total `flush_account` has last loaded.
   const TenantAccount* confirmed_account_ = nullptr;
   std::int64_t own_max_key_count_ = 0;
   boost::container::small_vector<PendingCharge, kInlineAccountCount> pending_charges_;

@@ -31,6 +31,13 @@ TenantUsage TenantAccount::take_changes() {
   return sum;
 }
 
+void TenantAccount::revoke_budgets() {
+  small_block_budget.store(0, std::memory_order_relaxed);
+  large_block_budget.store(0, std::memory_order_relaxed);
+  key_budget.store(0, std::memory_order_relaxed);
+  may_insert.store(false, std::memory_order_relaxed);
+}
+
 TenantAccounts::TenantAccounts(const Layout& layout, Runtime& runtime, TenantTable& table,
                                SegmentTable& segments, const SectionTable& sections,
                                std::function<void()> on_flush_needed)
@@ -47,7 +54,9 @@ std::shared_ptr<TenantAccount> TenantAccounts::get_account(TenantId tenant) {
   std::unique_lock lock(mutex_);
   if (const auto entry = accounts_.find(tenant); entry != accounts_.end()) return entry->second;
   lock.unlock();
-  return add_account(has_limits() ? table_.load_tenant(tenant) : TenantTable::Change{tenant});
+  const std::uint64_t quota_serial = quota_serial_.load();
+  return add_account(has_limits() ? table_.load_tenant(tenant) : TenantTable::Change{tenant},
+                     quota_serial);
 }
 
 std::vector<std::shared_ptr<TenantAccount>> TenantAccounts::get_accounts(
@@ -62,16 +71,19 @@ std::vector<std::shared_ptr<TenantAccount>> TenantAccounts::get_accounts(
     entry != accounts_.end() ? accounts.push_back(entry->second) : states.push_back({tenant});
   }
   lock.unlock();
+  const std::uint64_t quota_serial = quota_serial_.load();
   // A change without an addend only loads its tenant.
   if (has_limits()) table_.add_usage(states);
-  for (const TenantTable::Change& state : states) accounts.push_back(add_account(state));
+  for (const TenantTable::Change& state : states)
+    accounts.push_back(add_account(state, quota_serial));
   return accounts;
 }
 
-std::shared_ptr<TenantAccount> TenantAccounts::add_account(const TenantTable::Change& state) {
+std::shared_ptr<TenantAccount> TenantAccounts::add_account(const TenantTable::Change& state,
+                                                           std::uint64_t quota_serial) {
   auto account = std::make_shared<TenantAccount>(state.tenant);
-  update_budgets(*account, state);
   const std::lock_guard lock(mutex_);
+  update_budgets(*account, state, quota_serial);
   if (accounts_.size() % kMaxIdleAccountCount == kMaxIdleAccountCount - 1) {
     // A session sets the phase before it locks `mutex_` and drops its reference. A flush takes a
     // reference before it clears the phase.
@@ -91,6 +103,7 @@ bool TenantAccounts::is_outdated(const TenantAccount& account) const {
 }
 
 void TenantAccounts::update_budgets(TenantAccount& account, const TenantTable::Change& state,
+                                    std::uint64_t quota_serial,
                                     const std::optional<ByteLimit>& exact_limit) {
   const TenantUsage& total = state.total;
   const ByteLimit limit = exact_limit.value_or(ByteLimit::get_lower_bound(layout_, state.quota));
@@ -111,10 +124,23 @@ void TenantAccounts::update_budgets(TenantAccount& account, const TenantTable::C
       compute_budget(max_key_count - total.key_count,
                      max_key_count / (kKeyOvershootDivisor * layout_.get_usable_port_count()) + 1),
       kRelaxed);
-  account.may_insert.store(!has_limits() || total.key_count < max_key_count, kRelaxed);
+  const bool is_below_key_limit = !has_limits() || total.key_count < max_key_count;
+  account.may_insert.store(is_below_key_limit, kRelaxed);
+  account.is_below_key_limit.store(is_below_key_limit, kRelaxed);
   account.update_epoch.store(sections_.get_node_epoch(), kRelaxed);
   account.own_max_bytes.store(state.quota.max_bytes, kRelaxed);
   account.own_max_key_count.store(state.quota.max_key_count, kRelaxed);
+  // Either this sees the new serial, or it orders the stores above before the agent's revocation.
+  if (quota_serial_.fetch_add(0) != quota_serial && has_limits()) account.revoke_budgets();
+}
+
+// The agent's next poll repeats the call, so a preempted session does not delay the lease.
+void TenantAccounts::observe_quota_serial(std::uint64_t serial) {
+  if (quota_serial_.load() == serial || !has_limits()) return;
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return;
+  quota_serial_.exchange(serial);
+  for (const auto& [tenant, account] : accounts_) account->revoke_budgets();
 }
 
 TenantTable::Change TenantAccounts::add_to_table(TenantId tenant, const TenantUsage& changes) {
@@ -124,12 +150,15 @@ TenantTable::Change TenantAccounts::add_to_table(TenantId tenant, const TenantUs
 }
 
 void TenantAccounts::flush_account(TenantAccount& account, const TenantUsage& changes) {
-  update_budgets(account, add_to_table(account.tenant, account.take_changes() + changes));
+  const std::uint64_t quota_serial = quota_serial_.load();
+  update_budgets(account, add_to_table(account.tenant, account.take_changes() + changes),
+                 quota_serial);
 }
 
 TenantAccounts::Decision TenantAccounts::charge_table(TenantAccount& account, std::int64_t bytes,
                                                       std::uint64_t max_block_bytes) {
   const std::uint64_t tail_bytes = layout_.geometry.get_segment_bytes() % max_block_bytes;
+  const std::uint64_t quota_serial = quota_serial_.load();
   TenantTable::Change state = add_to_table(account.tenant, account.take_changes());
   ByteLimit limit = ByteLimit::get_lower_bound(layout_, state.quota);
   bool is_limit_exact = false;
@@ -152,7 +181,7 @@ TenantAccounts::Decision TenantAccounts::charge_table(TenantAccount& account, st
     if (decision != Decision::admitted)
       state = add_to_table(account.tenant, TenantUsage{} - charge);
   }
-  update_budgets(account, state, limit);
+  update_budgets(account, state, quota_serial, limit);
   return decision;
 }
 
@@ -208,9 +237,10 @@ void TenantAccounts::flush_accounts() {
     flushed_accounts.push_back(account.get());
     changes.push_back({account->tenant, addend});
   }
+  const std::uint64_t quota_serial = quota_serial_.load();
   table_.add_usage(changes);
   for (std::size_t index = 0; index < changes.size(); ++index)
-    update_budgets(*flushed_accounts[index], changes[index]);
+    update_budgets(*flushed_accounts[index], changes[index], quota_serial);
 
   const RecountWord word = table_.load_recount_word();
   const bool overlaps_recount = std::ranges::any_of(phases, [&](std::uint64_t phase) {

@@ -7,6 +7,7 @@
 // 2. A charge beyond the budget is added to the table first and judged by the resulting total, so
 //    concurrent large writes of all nodes share one quota.
 // 3. No thread holds the mutex during a round trip.
+// 4. Once this node has observed a quota serial, no account has budgets from an earlier load.
 #pragma once
 
 #include <memory>
@@ -51,18 +52,24 @@ struct TenantAccount : std::enable_shared_from_this<TenantAccount> {
   [[nodiscard]] TenantUsage sum_changes() const;
   // Removes and returns the unflushed changes.
   [[nodiscard]] TenantUsage take_changes();
+  // Makes the next write load the tenant's total and quota.
+  void revoke_budgets();
 
   const TenantId tenant;
-  // These five follow from the latest total that a thread of this node has seen. The byte budgets
+  // These six follow from the latest total that a thread of this node has seen. The byte budgets
   // are for blocks up to TenantUsage::kMaxSmallBlockBytes and for any block.
   std::atomic<std::int64_t> small_block_budget{0};
   std::atomic<std::int64_t> large_block_budget{0};
   std::atomic<std::int64_t> key_budget{0};
   std::atomic<bool> may_insert{false};
+  // The same as `may_insert`, except that `revoke_budgets` does not clear it.
+  std::atomic<bool> is_below_key_limit{false};
   std::atomic<Epoch> update_epoch{};
   // Its OwnQuota at that time, for error messages.
   std::atomic<std::int64_t> own_max_bytes{0};
   std::atomic<std::int64_t> own_max_key_count{0};
+  // Before this time, a refusal is final; see core/node/expiry_search.h.
+  std::atomic<TimePoint> next_search_time{};
   // The phase of the recount word before the changes that no flush has compared with it yet.
   std::atomic<std::uint64_t> recount_phase{kNoChanges};
   // The link of TenantAccounts' list of changed accounts. Valid while there is a `recount_phase`.
@@ -113,6 +120,8 @@ class TenantAccounts {
   }
   // `word` is from this node's latest poll.
   void observe_recount_word(RecountWord word);
+  // As invariant 4. `serial` is from this node's latest poll. It does not block.
+  void observe_quota_serial(std::uint64_t serial);
   // Damage may have removed values, or hidden their tenant. It does not block.
   void record_damage();
 
@@ -127,12 +136,14 @@ class TenantAccounts {
  private:
   void merge_phase(TenantAccount& account, std::uint64_t recount_phase);
   void request_flush();
-  // Creates the account of `state.tenant`, unless another thread has, and returns it.
-  std::shared_ptr<TenantAccount> add_account(const TenantTable::Change& state);
+  // Creates the account of `state.tenant`, unless another thread has, and returns it. Here and
+  // below, the caller has read `quota_serial` before it loaded `state`.
+  std::shared_ptr<TenantAccount> add_account(const TenantTable::Change& state,
+                                             std::uint64_t quota_serial);
   TenantTable::Change add_to_table(TenantId tenant, const TenantUsage& changes);
   // By default, with the lower bound of the limit.
   void update_budgets(TenantAccount& account, const TenantTable::Change& state,
-                      const std::optional<ByteLimit>& exact_limit = {});
+                      std::uint64_t quota_serial, const std::optional<ByteLimit>& exact_limit = {});
 
   const Layout& layout_;
   Runtime& runtime_;
@@ -147,6 +158,8 @@ class TenantAccounts {
   alignas(kLineBytes) std::atomic<bool> needs_flush_{false};
   std::atomic<bool> has_damage_{false};
   std::atomic<std::size_t> next_stripe_{0};
+  // The last that this node has observed. It changes under the mutex.
+  std::atomic<std::uint64_t> quota_serial_{0};
   // Guards all below.
   Mutex mutex_;
   std::unordered_map<TenantId, std::shared_ptr<TenantAccount>> accounts_;

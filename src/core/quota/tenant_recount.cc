@@ -85,15 +85,16 @@ Duration TenantRecount::try_begin_recount() {
   sections_.emplace(section_table_, section_table_.claim_slot());
   next_bucket_ = 0;
   has_missed_values_ = false;
-  initial_counts_ = repair_table();
+  initial_counts_ = repair_table(table_.load_entries());
   state_ = State::scanning;
   return Duration::zero();
 }
 
-TenantRecount::UsageByTenant TenantRecount::repair_table() {
+TenantRecount::UsageByTenant TenantRecount::repair_table(
+    std::span<const TenantTable::Entry> entries) {
   UsageByTenant counts;
   std::vector<TenantTable::Entry> invalid_entries;
-  for (const TenantTable::Entry& entry : table_.load_entries()) {
+  for (const TenantTable::Entry& entry : entries) {
     const std::uint64_t bucket = (entry.offset - layout_.tenants) / kTenantBucketBytes;
     const bool is_valid =
         !entry.is_damaged &&
@@ -197,9 +198,10 @@ void TenantRecount::restore_quota(const BucketArray& buckets, Slot slot, Bytes o
 }
 
 Duration TenantRecount::plan_corrections() {
-  UsageByTenant final_counts = repair_table();
+  const std::vector<TenantTable::Entry> entries = table_.load_entries();
+  UsageByTenant final_counts = repair_table(entries);
   struct Candidate {
-    double share;
+    double priority;
     bool has_entry;
     TenantTable::Change correction;
   };
@@ -217,15 +219,18 @@ Duration TenantRecount::plan_corrections() {
       addend.*field = select_smallest(scanned.*field - initial_count.*field,
                                       scanned.*field - final_count.*field);
     }
-    buckets[get_tenant_bucket(layout_, tenant)].push_back(
-        {(final_count + addend).get_share(layout_), has_entry, {tenant, addend}});
+    const std::uint64_t bucket = get_tenant_bucket(layout_, tenant);
+    const OwnQuota quota = TenantTable::find_quota(
+        std::span(entries).subspan(bucket * kTenantsPerBucket, kTenantsPerBucket), tenant);
+    buckets[bucket].push_back(
+        {table_.compute_priority(final_count + addend, quota), has_entry, {tenant, addend}});
   }
 
-  // Existing entries are corrected first, so that a new one replaces the smallest.
+  // Existing entries are corrected first, so that a new one replaces that of the lowest priority.
   std::vector<TenantTable::Change> entry_corrections;
   for (auto& [bucket, candidates] : buckets) {
     std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) {
-      return std::tuple(candidate.share, candidate.has_entry, candidate.correction.tenant);
+      return std::tuple(candidate.priority, candidate.has_entry, candidate.correction.tenant);
     });
     for (std::size_t rank = 0; const Candidate& candidate : candidates) {
       const bool deserves_entry = rank++ < kTenantsPerBucket;

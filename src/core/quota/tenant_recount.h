@@ -43,8 +43,9 @@ class TenantRecount {
   Duration apply_corrections();
 
   [[nodiscard]] bool is_revoked(Incarnation incarnation);
-  // Returns the counts of the table, after it has reset the damaged and the duplicate entries.
-  UsageByTenant repair_table();
+  // Returns the counts of the table's `entries`, after it has reset the damaged and the duplicate
+  // ones.
+  UsageByTenant repair_table(std::span<const TenantTable::Entry> entries);
   // Adds the values of `buckets` to `scanned_`, inside one read section.
   void count_buckets(const BucketArray& buckets);
   // `object` is the whole record that `slot` of `buckets` has referenced.

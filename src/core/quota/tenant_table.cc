@@ -102,6 +102,26 @@ OwnQuota TenantTable::find_quota(std::span<const Entry> bucket, TenantId tenant)
   return entry != bucket.end() ? entry->quota : OwnQuota{};
 }
 
+// The pool shares of a bucket's tenants sum to at most 1. So a count with an own quota is replaced
+// only if no tenant without one has an entry and less than 1 / kTenantsPerBucket of the pool.
+double TenantTable::compute_priority(const TenantUsage& usage, const OwnQuota& quota) const {
+  const double pool_share = usage.get_share(layout_);
+  if (quota == OwnQuota{} || usage == TenantUsage{}) return pool_share;
+  const auto compute_share = [](std::int64_t count, std::int64_t limit) {
+    return limit == 0 ? 0 : static_cast<double>(count) / static_cast<double>(limit);
+  };
+  return 1.0 / kTenantsPerBucket +
+         std::max({pool_share, compute_share(usage.block_bytes, quota.max_bytes),
+                   compute_share(usage.key_count, quota.max_key_count)});
+}
+
+void TenantTable::announce_quota(std::span<const Entry> bucket) {
+  port_.fetch_add(layout_.get_signal_offset(Signal::fence), std::uint64_t{1} << kQuotaSerialShift);
+  // In a full bucket, the tenant's count may have been replaced while it had no own quota.
+  if (std::ranges::count(bucket, TenantId::none, &Entry::tenant) == 0)
+    request_recount(RecountNeed::immediate);
+}
+
 // It repeats until a load shows the quota. A reader in between may see the entry's previous limits.
 bool TenantTable::try_store_quota(TenantId tenant, const OwnQuota& quota) {
   const std::int64_t owner = get_quota_owner(tenant);
@@ -109,8 +129,10 @@ bool TenantTable::try_store_quota(TenantId tenant, const OwnQuota& quota) {
   while (port_.is_attached()) {
     const ArenaVector<Entry> bucket = load_buckets({{get_tenant_bucket(layout_, tenant)}});
     auto entry = std::ranges::find(bucket, owner, &Entry::quota_owner);
-    if (entry != bucket.end() ? entry->quota == quota && new_owner != 0 : new_owner == 0)
+    if (entry != bucket.end() ? entry->quota == quota && new_owner != 0 : new_owner == 0) {
+      announce_quota(bucket);
       return port_.is_attached();
+    }
     if (entry == bucket.end()) entry = std::ranges::find(bucket, 0, &Entry::quota_owner);
     if (entry == bucket.end()) return false;
     std::array<std::uint64_t, kWordsPerLine> words{};
@@ -166,6 +188,8 @@ ArenaVector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* c
     Change* change;
     Entry previous;
     TenantUsage addend;
+    // Of `previous`, if the change replaces it.
+    double replaced_priority = 0;
   };
   constexpr std::size_t kOperationCount = TenantUsage::kFields.size() + 2;
   ArenaVector<Attempt> attempts;
@@ -185,10 +209,13 @@ ArenaVector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* c
       operations.push_back({.offset = entry->offset});
     } else {
       if (std::ranges::any_of(bucket, &Entry::is_damaged)) continue;
-      entry = &*std::ranges::min_element(bucket, {}, [this](const Entry& candidate) {
-        return candidate.tenant == TenantId::none ? -1 : candidate.usage.get_share(layout_);
-      });
-      attempts.push_back({change, *entry, change->addend - entry->usage});
+      const auto get_priority = [&](const Entry& candidate) {
+        return candidate.tenant == TenantId::none
+                   ? -1
+                   : compute_priority(candidate.usage, find_quota(bucket, candidate.tenant));
+      };
+      entry = &*std::ranges::min_element(bucket, {}, get_priority);
+      attempts.push_back({change, *entry, change->addend - entry->usage, get_priority(*entry)});
       operations.push_back({Kind::compare_exchange, entry->offset,
                             encode_id(entry->offset, change->tenant),
                             encode_id(entry->offset, entry->tenant)});
@@ -203,7 +230,7 @@ ArenaVector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* c
 
   ArenaVector<Change*> repeated;
   ArenaVector<WordOperation> reversals;
-  for (std::span results(operations); const auto& [change, previous, addend] : attempts) {
+  for (std::span results(operations); const auto& [change, previous, addend, priority] : attempts) {
     std::array<std::uint64_t, kOperationCount> words{};
     std::ranges::transform(results.first(kOperationCount), words.begin(), &WordOperation::result);
     results = results.subspan(kOperationCount);
@@ -222,18 +249,18 @@ ArenaVector<TenantTable::Change*> TenantTable::try_add_usage(std::span<Change* c
       if ((previous.tenant != TenantId::none && found.usage != previous.usage) ||
           change->addend.block_bytes < 0 || change->addend.pending_bytes < 0)
         need = std::min(need, RecountNeed::deferred);
-      need = std::min(need, record_replacement(previous));
+      need = std::min(need, record_replacement(priority));
     }
   }
   if (!reversals.empty()) port_.execute(reversals);
   return repeated;
 }
 
-RecountNeed TenantTable::record_replacement(const Entry& replaced) {
-  if (replaced.usage == TenantUsage{}) return RecountNeed::none;
+RecountNeed TenantTable::record_replacement(double priority) {
+  if (priority <= 0) return RecountNeed::none;
   RACKPOOL_EVENT(tenant_replaced);
-  const double share = replaced.usage.get_share(layout_);
-  if (replaced_share_.fetch_add(share) + share < kMaxReplacedShare) return RecountNeed::deferred;
+  if (replaced_share_.fetch_add(priority) + priority < kMaxReplacedShare)
+    return RecountNeed::deferred;
   replaced_share_.store(0);
   return RecountNeed::immediate;
 }

@@ -4,8 +4,9 @@
 //
 // Invariants:
 // 1. Whoever may have made a count wrong requests a recount.
-// 2. A tenant that finds its bucket full replaces the bucket's smallest entry, and a recount keeps
-//    the largest. Any number of tenants thus works, and only small ones are undercounted.
+// 2. A tenant that finds its bucket full replaces the entry with the lowest `compute_priority`, and
+//    a recount keeps the highest. Any number of tenants thus works, and only those that are far
+//    from their limits are undercounted.
 // 3. The last words of each entry hold the own quota of any one tenant of its bucket. They are
 //    independent of the entry's counts, and arrive with each load of those.
 #pragma once
@@ -52,6 +53,8 @@ class TenantTable {
   // The index of an entry's word with Entry::quota_owner. The two of its OwnQuota follow.
   static constexpr std::size_t kQuotaOwnerIndex = 1 + TenantUsage::kFields.size();
   static_assert(kQuotaOwnerIndex + 3 == kWordsPerLine);
+  // The bits of Signal::fence from this one on count the changes of own quotas.
+  static constexpr int kQuotaSerialShift = 32;
 
   TenantTable(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
@@ -59,9 +62,12 @@ class TenantTable {
   [[nodiscard]] Change load_tenant(TenantId tenant);
   [[nodiscard]] TenantUsage load_usage(TenantId tenant) { return load_tenant(tenant).total; }
   // Fails if other tenants' quotas fill the bucket, or the port is detached. The limits are below
-  // tenant_format::kMaxCount.
+  // tenant_format::kMaxCount. It raises the quota serial.
   [[nodiscard]] bool try_store_quota(TenantId tenant, const OwnQuota& quota);
   [[nodiscard]] static OwnQuota find_quota(std::span<const Entry> bucket, TenantId tenant);
+  // Returns how much the count of a tenant with `usage` and `quota` matters. Without an own quota,
+  // that is TenantUsage::get_share.
+  [[nodiscard]] double compute_priority(const TenantUsage& usage, const OwnQuota& quota) const;
   // The tenants are distinct. It takes two round trips unless it loses a race for an entry.
   void add_usage(std::span<Change> changes);
 
@@ -87,12 +93,14 @@ class TenantTable {
   static Entry* find_entry(std::span<Entry> bucket, TenantId tenant, RecountNeed& need);
   // Returns the changes that must be repeated, because another tenant has taken their entry.
   ArenaVector<Change*> try_add_usage(std::span<Change* const> changes, RecountNeed& need);
-  // Returns the need that follows from overwriting the count of `replaced`.
-  RecountNeed record_replacement(const Entry& replaced);
+  // Returns the need that follows from overwriting a count with `priority`.
+  RecountNeed record_replacement(double priority);
+  // Follows the store of a quota in `bucket`.
+  void announce_quota(std::span<const Entry> bucket);
 
   Port& port_;
   const Layout& layout_;
-  // The sum of TenantUsage::get_share over the entries that this node has replaced since it last
+  // The sum of `compute_priority` over the entries that this node has replaced since it last
   // requested an immediate recount.
   std::atomic<double> replaced_share_{0};
 };

@@ -6,117 +6,12 @@
 #include "core/node/access.h"
 #include "core/node/member.h"
 #include "core/node/session_state.h"
-#include "core/node/tenant_quotas.h"
-#include "simulator/tests/scripted_rack.h"
+#include "simulator/tests/scripted_session.h"
 
 namespace rackpool::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr std::string_view kLimitedTenant = "limited";
-
-void run_session(const Configuration& configuration,
-                 const std::function<void(World&, Session&)>& script) {
-  run_rack(configuration, [&](World& world, Rack& rack) {
-    rack.run_on_node(NodeId{0}, [&](Node& node) {
-      Session session = node.open_session().value();
-      script(world, session);
-    });
-  });
-}
-
-// Returns how many of the puts have succeeded.
-int insert_keys(Session& session, std::string_view tenant, int first_index, int count,
-                ExpiryTime expiry = ExpiryTime::never) {
-  int inserted_count = 0;
-  for (int index = first_index; index < first_index + count; ++index) {
-    const Result<Version> version = session.put({tenant, std::to_string(index)}, {}, {}, expiry);
-    EXPECT_TRUE(version || has_error(version, ErrorCode::full));
-    if (version) ++inserted_count;
-  }
-  return inserted_count;
-}
-
-void set_key_quota(Session& session, int max_key_count) {
-  EXPECT_TRUE(set_own_quota(session, kLimitedTenant, /*max_bytes=*/0, max_key_count));
-}
-
-TEST(KnownQuotaIssueTest, LoweredKeyQuotaAppliesToANodeThatHasWritten) {
-  constexpr int kMaxKeyCount = 16;
-  const auto count_admitted_keys = [&](bool is_quota_set_first) {
-    int key_count = 0;
-    run_rack(make_configuration(2, 64, 1 << 17), [&](World& world, Rack& rack) {
-      const auto run_step = [&](NodeId id, const std::function<void(Session&)>& step) {
-        rack.run_on_node(id, [&](Node& node) {
-          Session session = node.open_session().value();
-          step(session);
-        });
-        world.scheduler.sleep_for(3s);
-      };
-      const auto set_quota = [&](Session& session) { set_key_quota(session, kMaxKeyCount); };
-      if (is_quota_set_first) run_step(NodeId{1}, set_quota);
-      run_step(NodeId{0},
-               [&](Session& session) { key_count = insert_keys(session, kLimitedTenant, 0, 1); });
-      run_step(NodeId{1}, set_quota);
-      run_step(NodeId{0}, [&](Session& session) {
-        key_count += insert_keys(session, kLimitedTenant, 1, 8 * kMaxKeyCount);
-      });
-    });
-    return key_count;
-  };
-  EXPECT_LE(count_admitted_keys(/*is_quota_set_first=*/true), kMaxKeyCount * 9 / 8);
-  const int key_count = count_admitted_keys(/*is_quota_set_first=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(key_count, kMaxKeyCount * 9 / 8), "key_count");
-}
-
-// The tenant table of this pool has 16 entries.
-TEST(KnownQuotaIssueTest, OwnQuotaHoldsBesideMoreTenantsThanTheTableHas) {
-  constexpr int kMaxKeyCount = 4;
-  constexpr int kOtherKeyCount = 10;
-  constexpr int kRoundCount = 4;
-  const auto count_admitted_keys = [&](int other_tenant_count) {
-    int key_count = 0;
-    run_session(make_configuration(1, 64, 700), [&](World& world, Session& session) {
-      const auto insert_other_keys = [&](int first_index, int count) {
-        for (int tenant = 0; tenant < other_tenant_count; ++tenant)
-          EXPECT_EQ(insert_keys(session, std::to_string(tenant), first_index, count), count);
-        world.scheduler.sleep_for(1s);
-      };
-      set_key_quota(session, kMaxKeyCount);
-      insert_other_keys(0, kOtherKeyCount);
-      for (int round = 0; round < kRoundCount; ++round) {
-        key_count += insert_keys(session, kLimitedTenant, round * kMaxKeyCount, kMaxKeyCount);
-        world.scheduler.sleep_for(1s);
-        insert_other_keys(kOtherKeyCount + round, 1);
-      }
-    });
-    return key_count;
-  };
-  EXPECT_EQ(count_admitted_keys(/*other_tenant_count=*/4), kMaxKeyCount);
-  const int key_count = count_admitted_keys(/*other_tenant_count=*/36);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(key_count, kMaxKeyCount), "key_count");
-}
-
-TEST(KnownQuotaIssueTest, ExpiredKeysDoNotCountAgainstTheQuota) {
-  constexpr int kMaxKeyCount = 32;
-  const auto count_admitted_keys = [&](std::uint64_t index_capacity) {
-    Configuration configuration = make_configuration(1, 64, index_capacity);
-    configuration.schedule.round_trip = 10ms;
-    int key_count = 0;
-    run_session(configuration, [&](World& world, Session& session) {
-      set_key_quota(session, kMaxKeyCount);
-      const ExpiryTime expiry = session.compute_expiry(3s).value();
-      EXPECT_EQ(insert_keys(session, kLimitedTenant, 0, kMaxKeyCount, expiry), kMaxKeyCount);
-      world.scheduler.sleep_for(5s);
-      key_count = insert_keys(session, kLimitedTenant, kMaxKeyCount, kMaxKeyCount);
-    });
-    return key_count;
-  };
-  EXPECT_EQ(count_admitted_keys(/*index_capacity=*/1024), kMaxKeyCount);
-  const int key_count = count_admitted_keys(/*index_capacity=*/1 << 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(key_count, kMaxKeyCount), "key_count");
-}
 
 // A silent crash closes no connection, like a power failure of the node's host.
 TEST(KnownProgressIssueTest, OnlyNodeRejoinsWithinALeaseAfterASilentCrash) {
