@@ -22,6 +22,8 @@ struct Interruption {
   std::function<void(Link&)> action;
   // If set, only the word operations that it accepts are steps.
   std::function<bool(const WordOperation&)> filter;
+  // False for an executor of release 0.3.0.
+  bool has_clock = true;
 };
 thread_local Interruption interruption;
 
@@ -34,6 +36,10 @@ class InterruptedLink final : public Link {
     ExchangeChain chain;
     for (WordOperation& operation : operations) {
       if (!interruption.filter || interruption.filter(operation)) take_step();
+      if (!interruption.has_clock && operation.is_time_advance()) {
+        operation.result = 0;
+        continue;
+      }
       chain.execute_operation(operation,
                               [&](WordOperation& plain) { link_->execute({&plain, 1}); });
     }
@@ -286,6 +292,16 @@ TEST_F(InterleavingTest, FencedDelThatHasErasedKeysDoesNotInviteARetry) {
   const std::string reply = client.run_pipeline({command});
   interruption = {};
   EXPECT_THAT(reply, testing::AllOf(StartsWith("-UNKNOWN"), testing::HasSubstr("256 keys")));
+}
+
+TEST_F(InterleavingTest, MissingClockFailsOnlyTheSetsWithATimeToLive) {
+  SocketlessClient client(*node_, "tenant");
+  interruption = {.has_clock = false};
+  const std::string replies =
+      client.run_pipeline({"SET a 1 EX 100", "SET b 1", "SET b 2 EX 100", "SET c 3", "MGET a b c"});
+  interruption = {};
+  EXPECT_THAT(summarize_replies(replies),
+              testing::MatchesRegex("-[^+]*0.3.0[^+]* \\+OK -[^+]*0.3.0[^+]* \\+OK nil 1 3"));
 }
 
 TEST_F(InterleavingTest, FencedReadReturnsNoStaleValue) {

@@ -235,3 +235,14 @@ def test_exec_compares_the_watched_version_at_its_commit(gateway, initial_comman
     writer.run_pipeline(commands)
     run_transaction(watcher, [("SET", "b", 1)])
     assert writer.call("EXISTS", "b") == 0
+
+
+def test_scan_with_an_invented_cursor_reports_no_damage(create_rack):
+    connection = Gateway(create_rack(), nodes=1).connect()
+    assert connection.call("SCAN", 2**40) == [b"0", []]
+    reply = connection.call("SCAN", 2**40 + 1)
+    assert reply == [b"0", []]
+    cursor = 1
+    while cursor != b"0":
+        cursor, keys = connection.call("SCAN", cursor)
+        assert keys == []

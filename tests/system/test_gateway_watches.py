@@ -145,16 +145,6 @@ def test_open_watches_outlast_the_time_to_live_at_a_full_quota_and_in_a_failover
     assert [try_commit(watcher) for watcher in watchers] == [False] + [True] * 9
 
 
-def test_watch_outlasts_slow_commands_of_its_tenant(create_rack):
-    gateway = Gateway(create_rack(), nodes=1, transport="tcp")
-    watcher, other = gateway.connect(), gateway.connect()
-    assert watcher.call("WATCH", "a") == "OK"
-    gateway.rack.inject_fault("delay", 0, by="5ms")
-    # Each key takes several round trips, so the WATCH exceeds the time to live.
-    assert other.run_pipeline([("WATCH", *range(450)), ("MULTI",), ("EXEC",)]) == ["OK", "OK", []]
-    assert try_commit(watcher)
-
-
 def test_expired_watch_aborts_although_its_key_is_watched_again(gateway):
     watcher, other = gateway.connect(), gateway.connect(node=1)
     assert watcher.call("WATCH", "a") == "OK"

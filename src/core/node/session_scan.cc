@@ -105,6 +105,17 @@ tl::unexpected<Error> make_scan_error(const Port& port, std::string_view damaged
                                 " damaged values or index buckets; `rackpool check` lists them"));
 }
 
+// A cursor is twice the next bucket. Once damage has been found, it is odd, and has a check of that
+// bucket in its high bits, so that an invented cursor reports none. JavaScript clients keep only 53
+// bits.
+constexpr std::uint64_t kMinDamageCheck = std::uint64_t{1} << 40;
+constexpr std::uint64_t kDamageCheckCount = 4096;
+
+std::uint64_t make_damage_cursor(std::uint64_t bucket) {
+  return (kDamageCheckCount + mix_bits(bucket) % kDamageCheckCount) * kMinDamageCheck + 2 * bucket +
+         1;
+}
+
 }  // namespace
 
 Status Session::scan(const ScanOptions& options,
@@ -121,7 +132,6 @@ Status Session::scan(const ScanOptions& options,
   return make_scan_error(state_->get_member().port, std::to_string(scan.get_damaged_count()));
 }
 
-// A cursor is twice the next bucket, plus one once damage has been found.
 Result<std::uint64_t> Session::resume_scan(const ScanOptions& options, std::uint64_t cursor,
                                            const std::function<bool(const ScanEntry&)>& visit) {
   constexpr int kMaxStepCount = 32;
@@ -129,8 +139,10 @@ Result<std::uint64_t> Session::resume_scan(const ScanOptions& options, std::uint
   RACKPOOL_TRY(check_attached());
   SessionScanner scan(*this, *state_, options);
   ValueScanner& scanner = scan.get_scanner();
-  scanner.skip_to_bucket(cursor / 2);
-  if (scanner.is_finished() && cursor % 2 != 0)
+  const std::uint64_t damage_bucket = cursor % kMinDamageCheck / 2;
+  const bool had_damage = cursor == make_damage_cursor(damage_bucket);
+  scanner.skip_to_bucket(had_damage ? damage_bucket : cursor / 2);
+  if (scanner.is_finished() && had_damage)
     return make_scan_error(state_->get_member().port, "some");
   bool should_continue = true;
   for (int step = 0; step < kMaxStepCount && should_continue && !scanner.is_finished(); ++step) {
@@ -138,9 +150,9 @@ Result<std::uint64_t> Session::resume_scan(const ScanOptions& options, std::uint
     for (const ScanEntry& entry : entries) should_continue &= visit(entry);
     RACKPOOL_TRY(state_->check_process());
   }
-  const bool has_damage = cursor % 2 != 0 || scan.get_damaged_count() != 0;
-  if (scanner.is_finished() && !has_damage) return 0;
-  return 2 * scanner.get_next_bucket() + (has_damage ? 1 : 0);
+  if (had_damage || scan.get_damaged_count() != 0)
+    return make_damage_cursor(scanner.get_next_bucket());
+  return scanner.is_finished() ? 0 : 2 * scanner.get_next_bucket();
 }
 
 }  // namespace rackpool

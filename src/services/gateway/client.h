@@ -12,7 +12,7 @@
 namespace rackpool::gateway {
 
 // The version of each key at its first WATCH; see watches.h.
-using WatchedKeys = std::map<std::string, Version, std::less<>>;
+using WatchedKeys = std::map<std::string_view, Version>;
 
 // The commands between MULTI and EXEC.
 struct CommandQueue {
@@ -62,7 +62,10 @@ struct Client {
   bool is_closing = false;
   // Whether the next GET is executed alone, because its value changed during a batch.
   bool reads_singly = false;
-  bool has_failed_authentication = false;
+  // The `request_count` before the last request that `screen_authentications` has seen, and whether
+  // its password is wrong.
+  std::optional<std::uint64_t> screened_request_count;
+  bool has_wrong_password = false;
   // Until it has authenticated: a time after its last input arrived.
   TimePoint receive_time = TimePoint::max();
   int protocol_version = 2;
@@ -71,6 +74,8 @@ struct Client {
   std::uint64_t request_count = 0;
   std::optional<CommandQueue> queue;
   WatchedKeys watched_keys;
+  // They own the keys of `watched_keys`.
+  std::vector<std::shared_ptr<WatchGroup>> watch_groups;
   std::size_t watched_bytes = 0;
   bool has_failed_watch = false;
   // What TLS holds for the connection.

@@ -56,6 +56,8 @@ struct Command {
 [[nodiscard]] std::span<const Command> list_value_commands();
 [[nodiscard]] std::span<const Command> list_connection_commands();
 [[nodiscard]] std::span<const Command> list_transaction_commands();
+// Returns those with which `arguments` would authenticate, if they are an AUTH or a HELLO.
+[[nodiscard]] std::optional<Credentials> find_credentials(Arguments arguments);
 void execute_scan(Call& call);
 // Executes a DEL without atomicity. Unlike a transaction, it works in a full pool and on damaged
 // values.

@@ -14,10 +14,13 @@ constexpr std::string_view kDefaultTenant = "default";
 constexpr std::size_t kMaxClientNameBytes = 1024;
 
 // After a failure it has replied, and the client keeps its previous tenant.
-bool authenticate_client(Call& call, std::string_view tenant_name, std::string_view password) {
+bool authenticate_client(Call& call, const Credentials& credentials) {
+  const auto& [tenant_name, password] = credentials;
+  Client& client = call.client;
   const Result<std::vector<TokenHash>> tokens =
-      call.store.find_tokens(tenant_name, call.client.receive_time);
-  call.client.has_failed_authentication = true;
+      client.has_wrong_password && client.screened_request_count == client.request_count
+          ? std::vector<TokenHash>()
+          : call.store.find_tokens(tenant_name, client.receive_time);
   if (!tokens) {
     call.fail_with_error(tokens.error());
     return false;
@@ -29,7 +32,6 @@ bool authenticate_client(Call& call, std::string_view tenant_name, std::string_v
     call.reply.add_error("WRONGPASS invalid username-password pair or user is disabled.");
     return false;
   }
-  Client& client = call.client;
   if (tenant_name != client.tenant->name) {
     std::shared_ptr<Tenant> tenant = directory.get_tenant(tenant_name);
     Charge charge(tenant->connections);
@@ -43,7 +45,6 @@ bool authenticate_client(Call& call, std::string_view tenant_name, std::string_v
     client.tenant = std::move(tenant);
     cancel_watches(client, call.store);
   }
-  client.has_failed_authentication = false;
   client.token = hash;
   call.store.expire_tokens();
   client.token_serial = 0;
@@ -51,9 +52,9 @@ bool authenticate_client(Call& call, std::string_view tenant_name, std::string_v
 }
 
 void execute_auth(Call& call) {
-  if (call.arguments.size() > 3) return call.reply.add_error(kSyntaxError);
-  const std::string_view tenant = call.arguments.size() == 3 ? call.arguments[1] : kDefaultTenant;
-  if (authenticate_client(call, tenant, call.arguments.back())) call.reply.add_ok();
+  const std::optional<Credentials> credentials = find_credentials(call.arguments);
+  if (!credentials) return call.reply.add_error(kSyntaxError);
+  if (authenticate_client(call, *credentials)) call.reply.add_ok();
 }
 
 // Replies with an error unless `name` is valid.
@@ -89,11 +90,9 @@ void execute_hello(Call& call) {
     return call.reply.add_error("ERR Protocol version is not an integer or out of range");
   if (*version != 2 && *version != 3)
     return call.reply.add_error("NOPROTO unsupported protocol version");
-  Arguments credentials;
   std::optional<std::string_view> name;
   for (std::size_t index = 2; index < arguments.size(); ++index) {
     if (is_keyword(arguments[index], "auth") && index + 2 < arguments.size()) {
-      credentials = arguments.subspan(index + 1, 2);
       index += 2;
     } else if (is_keyword(arguments[index], "setname") && index + 1 < arguments.size()) {
       name = arguments[++index];
@@ -103,7 +102,9 @@ void execute_hello(Call& call) {
           fmt::format("ERR Syntax error in HELLO option '{}'", arguments[index].substr(0, 128)));
     }
   }
-  if (!credentials.empty() && !authenticate_client(call, credentials[0], credentials[1])) return;
+  if (const auto credentials = find_credentials(arguments);
+      credentials && !authenticate_client(call, *credentials))
+    return;
   if (!call.client.is_authenticated()) {
     return call.reply.add_error(
         "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO "
@@ -224,6 +225,22 @@ constexpr auto kCommands = std::to_array<Command>({
 });
 
 }  // namespace
+
+std::optional<Credentials> find_credentials(Arguments arguments) {
+  if (is_keyword(arguments[0], "auth")) {
+    if (arguments.size() != 2 && arguments.size() != 3) return std::nullopt;
+    return Credentials{arguments.size() == 3 ? arguments[1] : kDefaultTenant, arguments.back()};
+  }
+  if (!is_keyword(arguments[0], "hello")) return std::nullopt;
+  std::optional<Credentials> credentials;
+  // The only other option, SETNAME, has one argument.
+  for (std::size_t index = 2; index + 2 < arguments.size(); index += 2) {
+    if (!is_keyword(arguments[index], "auth")) continue;
+    credentials = {arguments[index + 1], arguments[index + 2]};
+    ++index;
+  }
+  return credentials;
+}
 
 std::span<const Command> list_connection_commands() { return kCommands; }
 

@@ -54,7 +54,6 @@ EventLoop::EventLoop(TenantThreads& threads, LoopHandle& handle, Acceptor* accep
       counters_(threads.get_directory().get_counters()),
       epoll_(std::move(epoll)),
       store_(threads.get_node(), threads.get_directory(), handle.tenant) {
-  store_.set_progress_handler([this] { renew_watches(steady_clock::now()); });
   if (acceptor_ != nullptr) set_listener_events(EPOLL_CTL_ADD, EPOLLIN);
 }
 
@@ -82,7 +81,7 @@ void EventLoop::run_until_stopped(const std::stop_token& stop_token) {
 void EventLoop::run_iteration() {
   int timeout_ms = static_cast<int>(kSweepInterval / 1ms);
   if (acceptor_ != nullptr && entries_.empty() && is_accepting_) timeout_ms = -1;
-  if (!active_entries_.empty() || watch_renewer_.has_pending_watches()) timeout_ms = 0;
+  if (!active_entries_.empty()) timeout_ms = 0;
   std::array<epoll_event, kMaxEventCount> events;
   const int event_count = ::epoll_wait(epoll_.get(), events.data(), kMaxEventCount, timeout_ms);
   const TimePoint start_time = steady_clock::now();
@@ -97,7 +96,6 @@ void EventLoop::run_iteration() {
   execute_requests(now);
   std::erase_if(active_entries_, [this](Entry* entry) { return !finish_turn(*entry); });
   if (handle_.tenant->buffer_bytes.is_exceeded()) enforce_buffer_share();
-  renew_watches(now);
   counters_.received_bytes += std::exchange(received_bytes_, 0);
   counters_.sent_bytes += std::exchange(sent_bytes_, 0);
 
@@ -169,12 +167,6 @@ void EventLoop::activate_entry(Entry& entry) {
 }
 
 void EventLoop::execute_requests(TimePoint now) {
-  // Clients that keep sending wrong passwords must not delay the others.
-  if (acceptor_ != nullptr) {
-    std::ranges::stable_partition(active_entries_, [](const Entry* entry) {
-      return !entry->connection->get_client().has_failed_authentication;
-    });
-  }
   active_clients_.clear();
   for (Entry* entry : active_entries_) {
     Client& client = entry->connection->get_client();
@@ -257,15 +249,6 @@ void EventLoop::run_sweep() {
     if (has_timed_out && !was_closing) ++counters_.dropped_connection_count;
     if (has_timed_out || store_.is_revoked(connection.get_client())) activate_entry(entry);
   }
-}
-
-void EventLoop::renew_watches(TimePoint now) {
-  if (watch_renewer_.is_pass_due(now)) {
-    std::vector<const Client*> clients;
-    for (const Entry& entry : entries_) clients.push_back(&entry.connection->get_client());
-    watch_renewer_.begin_pass(clients, now);
-  }
-  if (watch_renewer_.has_pending_watches()) watch_renewer_.renew_next_batch(store_);
 }
 
 void EventLoop::release_all_watches() {

@@ -52,7 +52,6 @@ class EventLoop {
   void drop_connection(Entry& entry, std::string_view error);
   void enforce_buffer_share();
   void run_sweep();
-  void renew_watches(TimePoint now);
   // After kStopTimeout, it leaves the remaining clients' placeholders to their expiry.
   void release_all_watches();
   // Passes half of the connections to a new loop, if the tenant may have one.
@@ -65,7 +64,6 @@ class EventLoop {
   FileDescriptor epoll_;
   TenantStore store_;
   std::unique_ptr<RequestProcessor> processor_ = std::make_unique<RequestProcessor>(store_);
-  WatchRenewer watch_renewer_;
   // Oldest first.
   std::list<Entry> entries_;
   // Those that the next or current iteration serves.

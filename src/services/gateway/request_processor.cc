@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "services/gateway/watches.h"
 
 namespace rackpool::gateway {
@@ -12,6 +14,10 @@ using Kind = Command::Kind;
 using std::chrono::steady_clock;
 
 constexpr std::size_t kMaxMergedCounterCount = 64;
+// Each takes a buffer of 3,200 bytes.
+constexpr std::size_t kMaxScreenedCount = 1024;
+// The requests of a screening have this long to execute, so that they outweigh its round trips.
+constexpr Duration kScreenedDuration = std::chrono::milliseconds(5);
 
 // `name` has three lower-case letters.
 [[gnu::always_inline]] inline bool has_short_name(Arguments arguments, std::string_view name) {
@@ -204,6 +210,33 @@ void RequestProcessor::run_step(Client& client) {
   if (state == State::incomplete) client.has_request = false;
 }
 
+void RequestProcessor::screen_authentications() {
+  std::vector<Client*> clients;
+  // The arguments of an inline request are valid only until the next is parsed.
+  std::deque<std::string> copies;
+  std::vector<Credentials> credentials;
+  for (Client* client : pending_clients_) {
+    if (clients.size() == kMaxScreenedCount) break;
+    if (client->screened_request_count == client->request_count || !client->remainder.is_empty() ||
+        parser_.parse_request(to_text(client->input.get_bytes()), kUnauthenticatedLimits) !=
+            State::complete ||
+        parser_.get_arguments().empty())
+      continue;
+    const std::optional<Credentials> found = find_credentials(parser_.get_arguments());
+    if (!found) continue;
+    clients.push_back(client);
+    credentials.push_back(
+        {copies.emplace_back(found->tenant), copies.emplace_back(found->password)});
+  }
+  if (clients.size() < 2) return;
+  const std::vector<bool> results =
+      store_.find_wrong_passwords(credentials).value_or(std::vector<bool>(clients.size()));
+  for (std::size_t index = 0; index < clients.size(); ++index) {
+    clients[index]->screened_request_count = clients[index]->request_count;
+    clients[index]->has_wrong_password = results[index];
+  }
+}
+
 // All tenants' new connections share the loop of the unauthenticated ones.
 bool RequestProcessor::should_end_round(TimePoint deadline) const {
   const Tenant& tenant = store_.get_tenant();
@@ -218,10 +251,15 @@ Client* RequestProcessor::process_requests(std::span<Client* const> clients, Tim
   pending_clients_.assign(clients.begin(), clients.end());
   Client* next_client = nullptr;
   bool has_run_step = false;
+  const bool is_unauthenticated = store_.get_tenant().name.empty();
   for (bool is_first_round = true; next_client == nullptr; is_first_round = false) {
     std::erase_if(pending_clients_,
                   [this](const Client* client) { return !can_continue(*client); });
     if (pending_clients_.empty() || (!is_first_round && steady_clock::now() >= deadline)) break;
+    if (is_unauthenticated) {
+      screen_authentications();
+      if (is_first_round) deadline = std::max(deadline, steady_clock::now() + kScreenedDuration);
+    }
     for (Client* client : pending_clients_) {
       if (std::exchange(has_run_step, true) && should_end_round(deadline)) {
         next_client = client;

@@ -32,6 +32,9 @@ class RequestProcessor {
   Client* process_requests(std::span<Client* const> clients, TimePoint deadline);
 
  private:
+  // Finds the wrong passwords among the next requests of `pending_clients_`, in shared round trips.
+  // Those requests then need none of their own.
+  void screen_authentications();
   void run_step(Client& client);
   // Both start with the parsed request, and return false if that does not belong in the batch.
   bool collect_reads(Client& client, std::string_view input);

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "services/gateway/shared_limit.h"
+#include "services/gateway/watch_renewer.h"
 
 namespace rackpool::gateway {
 
@@ -27,6 +28,7 @@ struct Tenant {
   const std::string name;
   TenantShare connections;
   TenantShare buffer_bytes;
+  WatchRenewer watch_renewer{name};
 };
 
 // Thread-safe. It must outlive its tenants.

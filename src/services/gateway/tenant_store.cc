@@ -14,15 +14,26 @@ tl::unexpected<Error> make_share_error() {
 }
 
 // The session may be that of an earlier incarnation.
-Result<std::vector<TokenHash>> TenantStore::read_tokens(std::string_view tenant) {
+template <typename Read>
+std::invoke_result_t<Read, Session&> TenantStore::read_with_session(const Read& read) {
   if (session_) {
-    Result<std::vector<TokenHash>> tokens = load_tokens(*session_, tenant);
-    if (!has_error(tokens, ErrorCode::fenced)) return tokens;
+    auto result = read(*session_);
+    if (!has_error(result, ErrorCode::fenced)) return result;
     session_.reset();
   }
   RACKPOOL_ASSIGN(session, node_.open_session(Duration()));
   detail::Access::enable_placeholders(session);
-  return load_tokens(session_.emplace(std::move(session)), tenant);
+  return read(session_.emplace(std::move(session)));
+}
+
+Result<std::vector<TokenHash>> TenantStore::read_tokens(std::string_view tenant) {
+  return read_with_session([&](Session& session) { return load_tokens(session, tenant); });
+}
+
+Result<std::vector<bool>> TenantStore::find_wrong_passwords(
+    std::span<const Credentials> credentials) {
+  return read_with_session(
+      [&](Session& session) { return gateway::find_wrong_passwords(session, credentials); });
 }
 
 Result<std::vector<TokenHash>> TenantStore::find_tokens(std::string_view tenant,

@@ -21,6 +21,7 @@ class TenantStore {
   TenantStore(Node& node, TenantDirectory& directory, std::shared_ptr<Tenant> tenant)
       : node_(node), directory_(directory), tenant_(std::move(tenant)) {}
 
+  [[nodiscard]] Node& get_node() const { return node_; }
   [[nodiscard]] Tenant& get_tenant() const { return *tenant_; }
   [[nodiscard]] TenantDirectory& get_directory() const { return directory_; }
   // The only source of a client's keys.
@@ -42,14 +43,16 @@ class TenantStore {
   // serves all requests that have arrived before it.
   [[nodiscard]] Result<std::vector<TokenHash>> find_tokens(std::string_view tenant,
                                                            TimePoint receive_time);
+  // As in tokens.h.
+  [[nodiscard]] Result<std::vector<bool>> find_wrong_passwords(
+      std::span<const Credentials> credentials);
 
   // Fails if the last refresh has failed.
   [[nodiscard]] Result<Session*> get_session();
   // Counts a command that the pool has failed, and prepares a new session after a fence.
   void record_failure(const Error& error);
 
-  // A command with many round trips calls the second between them, so that the
-  // thread's periodic work continues.
+  // DEL calls the second before each of its batches, so that a test can delay it.
   void set_progress_handler(std::function<void()> handler) {
     progress_handler_ = std::move(handler);
   }
@@ -61,6 +64,9 @@ class TenantStore {
     std::vector<TokenHash> tokens;
   };
 
+  // Returns the result of `read`, which gets a session of the current incarnation.
+  template <typename Read>
+  std::invoke_result_t<Read, Session&> read_with_session(const Read& read);
   [[nodiscard]] Result<std::vector<TokenHash>> read_tokens(std::string_view tenant);
 
   Node& node_;

@@ -199,6 +199,30 @@ Result<std::vector<TokenHash>> load_tokens(Session& session, std::string_view te
   return std::move(record.hashes);
 }
 
+Result<std::vector<bool>> find_wrong_passwords(Session& session,
+                                               std::span<const Credentials> credentials) {
+  constexpr std::size_t kListBytes = kMaxTokenCount * sizeof(TokenHash);
+  std::string lists(credentials.size() * kListBytes, 0);
+  std::vector<Lookup> lookups;
+  lookups.reserve(credentials.size());
+  for (const auto& [tenant, password] : credentials) {
+    lookups.push_back({{kTokenTenant, tenant},
+                       std::as_writable_bytes(std::span(lists))
+                           .subspan(lookups.size() * kListBytes, kListBytes)});
+  }
+  RACKPOOL_TRY(session.get_batch(lookups));
+  std::vector<bool> results;
+  for (const auto& [key, list, offset, result] : lookups) {
+    const TokenHash hash = hash_password(credentials[results.size()].password);
+    results.push_back(!is_valid_tenant(key.name) || has_error(result, ErrorCode::not_found) ||
+                      (result && result->size <= kListBytes &&
+                       std::ranges::count(decode_hashes(std::string_view(lists).substr(
+                                              results.size() * kListBytes, result->size)),
+                                          hash) == 0));
+  }
+  return results;
+}
+
 Result<std::string> create_token(Session& session, std::string_view tenant) {
   if (!is_valid_tenant(tenant)) {
     return make_error(ErrorCode::invalid_argument,

@@ -29,6 +29,16 @@ using TokenHash = std::array<unsigned char, 32>;
 
 // Returns the oldest first, and none for a name that no tenant can have.
 [[nodiscard]] Result<std::vector<TokenHash>> load_tokens(Session& session, std::string_view tenant);
+
+struct Credentials {
+  std::string_view tenant;
+  std::string_view password;
+};
+// Returns for each of `credentials` whether its tenant's list lacks the password. Any other
+// password may be wrong too. All share their round trips.
+[[nodiscard]] Result<std::vector<bool>> find_wrong_passwords(
+    Session& session, std::span<const Credentials> credentials);
+
 // Returns the password. The tenant's other tokens stay valid.
 [[nodiscard]] Result<std::string> create_token(Session& session, std::string_view tenant);
 // Revokes the token with `id`, or else all of the tenant's. On return, no gateway begins a

@@ -24,6 +24,8 @@ constexpr std::size_t kEntryBytes = 512;
 // Of one run of the commands, which only compute. It is checked after each kTimedCommandCount.
 constexpr Duration kRunTimeout = 10s;
 constexpr std::size_t kTimedCommandCount = 64;
+// The commit timeout of an attempt after kRetryTimeout, unless a time to live is shorter.
+constexpr Duration kLastTimeout = 60s;
 
 }  // namespace
 
@@ -277,6 +279,10 @@ Status Transaction::run_commands(const std::function<void()>& run) {
                                    ? !std::exchange(is_last_attempt, true)
                                    : failure_count == 0 && commit_timeout < kRetryTimeout;
         if (!may_retry) return is_late ? status : make_conflict_error();
+        // Its transfer may be several times as slow, such as on a busy machine.
+        if (is_last_attempt)
+          min_commit_timeout =
+              std::max(min_commit_timeout, std::min(kLastTimeout, time_to_live / 2));
       }
       if (++failure_count > kImmediateRetryCount) backoff.sleep();
     }

@@ -20,6 +20,8 @@ void execute_discard(Call& call) {
 }
 
 void execute_queue(Call& call, const CommandQueue& queue) {
+  // A renewal would conflict with the transaction, which ends the watches anyway.
+  stop_renewals(call.client);
   const auto begin_replies = [&](Call& run) {
     const bool has_change = has_watch_changed(run.client, *run.transaction);
     has_change ? run.reply.add_null_array() : run.reply.begin_array(queue.command_count);

@@ -13,15 +13,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Estimates a node of WatchedKeys, and an element of WatchRenewer. Each has a copy of the key.
+// Estimates a node of WatchedKeys, and a WatchGroup::Watch.
 constexpr std::size_t kWatchOverheadBytes = 160;
+// Estimates a WatchGroup and the pointers to it.
+constexpr std::size_t kGroupOverheadBytes = 160;
 // From a placeholder's last WATCH or renewal. It frees those that a dead gateway has not released.
 constexpr Duration kPlaceholderTimeToLive = 10s;
-// A pass renews the placeholders with less time left. With the next constant, a watch survives an
-// outage of 5 s.
+// A pass renews the placeholders with less time left. With a pass in each second, a watch survives
+// an outage of 5 s.
 constexpr Duration kRenewalTimeToLive = 7s;
-constexpr Duration kRenewalPassInterval = 1s;
-constexpr std::size_t kBatchSize = 256;
 
 struct SharedWatch {
   // Never zero.
@@ -69,17 +69,16 @@ using PlanChange = std::function<Change(WatchUpdate&, const ValueInfo&)>;
 
 // Makes one attempt at each of `updates` that is not done, in the round trips of one. A conflict is
 // no error.
-Status attempt_updates(TenantStore& store, std::span<WatchUpdate> updates, const PlanChange& plan) {
-  RACKPOOL_ASSIGN(session, store.get_session());
+Status attempt_updates(Session& session, std::string_view tenant, std::span<WatchUpdate> updates,
+                       const PlanChange& plan) {
   std::vector<WatchUpdate*> pending_updates;
   std::vector<Lookup> lookups;
   for (WatchUpdate& update : updates) {
     if (update.is_done) continue;
     pending_updates.push_back(&update);
-    lookups.push_back(
-        {store.make_key(update.key), std::as_writable_bytes(std::span(&update.watch, 1))});
+    lookups.push_back({{tenant, update.key}, std::as_writable_bytes(std::span(&update.watch, 1))});
   }
-  RACKPOOL_TRY(look_up_with_placeholders(*session, lookups));
+  RACKPOOL_TRY(look_up_with_placeholders(session, lookups));
   struct Writes {
     std::vector<Write> writes;
     std::vector<WatchUpdate*> updates;
@@ -97,7 +96,7 @@ Status attempt_updates(TenantStore& store, std::span<WatchUpdate> updates, const
     pending_updates[index]->is_done = change.kind == Change::Kind::none;
     if (change.kind == Change::Kind::none) continue;
     if (change.kind == Change::Kind::put && change.expiry == ExpiryTime::never) {
-      RACKPOOL_ASSIGN(expiry, converter.compute_expiry(*session, kPlaceholderTimeToLive));
+      RACKPOOL_ASSIGN(expiry, converter.compute_expiry(session, kPlaceholderTimeToLive));
       change.expiry = expiry;
     }
     Writes& batch = change.kind == Change::Kind::put ? puts : erases;
@@ -105,8 +104,8 @@ Status attempt_updates(TenantStore& store, std::span<WatchUpdate> updates, const
     batch.updates.push_back(pending_updates[index]);
   }
   // Each write has its own result.
-  if (!puts.writes.empty()) std::ignore = session->put_batch(puts.writes);
-  erase_values(*session, erases.writes);
+  if (!puts.writes.empty()) std::ignore = session.put_batch(puts.writes);
+  erase_values(session, erases.writes);
   for (const Writes* batch : {&puts, &erases}) {
     for (std::size_t index = 0; index < batch->writes.size(); ++index) {
       const Result<Version>& result = batch->writes[index].result;
@@ -119,15 +118,16 @@ Status attempt_updates(TenantStore& store, std::span<WatchUpdate> updates, const
   return status;
 }
 
-// Repeats that until all of at most kBatchSize `updates`, whose keys are distinct, are done.
+// Repeats that until all of at most kWatchBatchSize `updates`, whose keys are distinct, are done.
 Status complete_updates(TenantStore& store, std::span<WatchUpdate> updates,
                         const PlanChange& plan) {
   constexpr int kImmediateRetryCount = 4;
+  RACKPOOL_ASSIGN(session, store.get_session());
   Runtime& runtime = get_system_runtime();
   Backoff backoff(runtime, 4us, 1ms);
   const TimePoint deadline = runtime.get_time() + kRetryTimeout;
   for (int attempt_count = 1;; ++attempt_count) {
-    RACKPOOL_TRY(attempt_updates(store, updates, plan));
+    RACKPOOL_TRY(attempt_updates(*session, store.get_tenant().name, updates, plan));
     if (std::ranges::all_of(updates, &WatchUpdate::is_done)) return {};
     if (attempt_count <= kImmediateRetryCount) continue;
     if (runtime.get_time() >= deadline) return make_conflict_error();
@@ -157,20 +157,21 @@ Change plan_release(WatchUpdate& update, const ValueInfo& info) {
   return {Change::Kind::put, remove_placeholder_bit(info.expiry)};
 }
 
-// It never restores a placeholder that has been replaced or has expired.
-Status renew_placeholders(TenantStore& store,
-                          std::span<const std::pair<std::string, std::uint64_t>> watches) {
-  RACKPOOL_ASSIGN(session, store.get_session());
-  std::vector<WatchUpdate> updates;
-  updates.reserve(watches.size());
-  for (const auto& [key, id] : watches) updates.push_back({key, {0, id}});
-  return attempt_updates(
-      store, updates, [&client_session = *session](WatchUpdate& update, const ValueInfo& info) {
-        const bool is_due = has_own_placeholder(update, info) &&
-                            client_session.get_time_to_live(remove_placeholder_bit(info.expiry)) <
-                                kRenewalTimeToLive;
-        return Change{is_due ? Change::Kind::put : Change::Kind::none};
-      });
+void record_watches(Client& client, TenantStore& store, std::span<const WatchUpdate> updates) {
+  const auto group = std::make_shared<WatchGroup>();
+  group->watches.reserve(updates.size());
+  for (const WatchUpdate& update : updates) {
+    if (update.is_done) group->watches.push_back({std::string(update.key), update.version});
+  }
+  if (group->watches.empty()) return;
+  client.watch_groups.push_back(group);
+  for (const auto& [key, version] : group->watches) {
+    client.watched_keys.emplace(key, version);
+    client.watched_bytes += key.size() + kWatchOverheadBytes;
+  }
+  client.watched_bytes += kGroupOverheadBytes;
+  if (std::ranges::any_of(group->watches, &WatchGroup::Watch::has_placeholder))
+    store.get_tenant().watch_renewer.add_group(store.get_node(), group);
 }
 
 }  // namespace
@@ -178,19 +179,15 @@ Status renew_placeholders(TenantStore& store,
 Status add_watches(Client& client, TenantStore& store, Arguments keys) {
   std::vector<std::string_view> new_keys = list_distinct_keys(keys);
   std::erase_if(new_keys, [&](std::string_view key) { return client.watched_keys.contains(key); });
-  for (std::size_t first = 0; first < new_keys.size(); first += kBatchSize) {
-    store.report_progress();
+  for (std::size_t first = 0; first < new_keys.size(); first += kWatchBatchSize) {
     std::vector<WatchUpdate> updates;
-    for (std::size_t index = first; index < std::min(first + kBatchSize, new_keys.size()); ++index)
+    for (std::size_t index = first; index < std::min(first + kWatchBatchSize, new_keys.size());
+         ++index)
       updates.push_back({new_keys[index]});
     Status status = complete_updates(store, updates, plan_registration);
-    for (const WatchUpdate& update : updates) {
-      if (!update.is_done) continue;
-      client.watched_keys.emplace(update.key, update.version);
-      client.watched_bytes += 2 * update.key.size() + kWatchOverheadBytes;
-    }
+    record_watches(client, store, updates);
     client.update_buffer_charge();
-    if (status && first + kBatchSize < new_keys.size() &&
+    if (status && first + kWatchBatchSize < new_keys.size() &&
         store.get_tenant().buffer_bytes.is_exceeded())
       status = make_share_error();
     client.has_failed_watch |= !status;
@@ -207,18 +204,23 @@ bool has_watch_changed(const Client& client, Transaction& transaction) {
   return has_change;
 }
 
+void stop_renewals(Client& client) {
+  for (const auto& group : client.watch_groups) group->needs_renewal = false;
+}
+
 // Each failure may take seconds, so the first leaves the other placeholders to their expiry.
 void release_watches(Client& client, TenantStore& store) {
+  stop_renewals(client);
+  const auto groups = std::exchange(client.watch_groups, {});
   client.watched_bytes = 0;
   client.has_failed_watch = false;
   const WatchedKeys watched_keys = std::exchange(client.watched_keys, {});
   for (auto watch = watched_keys.begin(); watch != watched_keys.end();) {
     std::vector<WatchUpdate> updates;
-    for (; watch != watched_keys.end() && updates.size() < kBatchSize; ++watch) {
+    for (; watch != watched_keys.end() && updates.size() < kWatchBatchSize; ++watch) {
       if (watch->second.writer == 0) updates.push_back({watch->first, watch->second});
     }
     if (updates.empty()) return;
-    store.report_progress();
     if (!complete_updates(store, updates, plan_release)) return;
   }
 }
@@ -229,25 +231,17 @@ void cancel_watches(Client& client, TenantStore& store) {
   client.has_failed_watch = has_watches;
 }
 
-void WatchRenewer::begin_pass(std::span<const Client* const> clients, TimePoint now) {
-  next_pass_time_ = now + kRenewalPassInterval;
-  for (const Client* client : clients) {
-    for (const auto& [key, version] : client->watched_keys) {
-      if (version.writer == 0) pending_watches_.emplace_back(key, version.sequence);
-    }
-  }
-  std::ranges::sort(pending_watches_);
-  pending_watches_.erase(std::unique(pending_watches_.begin(), pending_watches_.end()),
-                         pending_watches_.end());
-}
-
-void WatchRenewer::renew_next_batch(TenantStore& store) {
-  const std::size_t watch_count = std::min(pending_watches_.size(), kBatchSize);
-  const Status status = renew_placeholders(store, std::span(pending_watches_).last(watch_count));
-  pending_watches_.resize(status ? pending_watches_.size() - watch_count : 0);
-  if (has_pending_watches()) return;
-  pending_watches_.shrink_to_fit();
-  next_pass_time_ = std::chrono::steady_clock::now() + kRenewalPassInterval;
+Status renew_placeholders(Session& session, std::string_view tenant,
+                          std::span<const WatchGroup::Watch* const> watches) {
+  std::vector<WatchUpdate> updates;
+  updates.reserve(watches.size());
+  for (const WatchGroup::Watch* watch : watches) updates.push_back({watch->key, watch->version});
+  return attempt_updates(session, tenant, updates, [&](WatchUpdate& update, const ValueInfo& info) {
+    const bool is_due =
+        has_own_placeholder(update, info) &&
+        session.get_time_to_live(remove_placeholder_bit(info.expiry)) < kRenewalTimeToLive;
+    return Change{is_due ? Change::Kind::put : Change::Kind::none};
+  });
 }
 
 }  // namespace rackpool::gateway

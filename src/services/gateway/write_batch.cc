@@ -8,25 +8,49 @@ namespace rackpool::gateway {
 
 using std::chrono::steady_clock;
 
+void WriteBatch::put_lasting_values(Session& session) {
+  const auto is_lasting = [this](std::size_t index) {
+    return requests_[index].time_to_live == Duration::zero();
+  };
+  std::vector<Write> writes;
+  for (std::size_t index = 0; index < count_; ++index) {
+    if (is_lasting(index)) writes.push_back(writes_[index]);
+  }
+  if (writes.empty()) return;
+  writes[0].follows_previous = false;
+  std::ignore = session.put_batch(writes);
+  auto write = writes.begin();
+  for (std::size_t index = 0; index < count_; ++index) {
+    if (is_lasting(index)) writes_[index].result = std::move(write++->result);
+  }
+}
+
 Duration WriteBatch::put_values(Session& session) {
   const std::span writes = std::span(writes_).first(count_);
   const TimePoint start_time = steady_clock::now();
   ExpiryConverter converter;
+  // All conversions share one request, and so fail together.
+  bool has_failed_conversion = false;
   for (std::size_t index = 0; has_time_to_live_ && index < count_; ++index) {
     if (requests_[index].time_to_live == Duration::zero()) continue;
     const Result<ExpiryTime> expiry =
         converter.compute_expiry(session, requests_[index].time_to_live);
-    if (!expiry) {
-      for (Write& write : writes) write.result = tl::unexpected(expiry.error());
-      return kRetryTimeout;
+    if (expiry) {
+      writes[index].expiry = *expiry;
+    } else {
+      writes[index].result = tl::unexpected(expiry.error());
+      has_failed_conversion = true;
     }
-    writes[index].expiry = *expiry;
   }
   const Duration timeout =
       std::max(compute_commit_timeout(converter.get_min_time_to_live()), min_commit_timeout_);
   const CommitDeadline deadline(session, start_time + timeout);
-  // Each write has its own result.
-  std::ignore = session.put_batch(writes);
+  if (has_failed_conversion) {
+    put_lasting_values(session);
+  } else {
+    // Each write has its own result.
+    std::ignore = session.put_batch(writes);
+  }
   return timeout;
 }
 

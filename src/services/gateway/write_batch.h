@@ -54,6 +54,8 @@ class WriteBatch {
     std::size_t end;
   };
 
+  // Sets the results of the writes without a time to live.
+  void put_lasting_values(Session& session);
   // Sets the results. Returns the time that their commits had.
   Duration put_values(Session& session);
   // Returns how many requests of `run`, which begins at `first`, it has answered.
