@@ -773,6 +773,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Other tenants' `MGET`s make a tenant's `MGET` wait, and reply `TRYAGAIN`](bugs/snapshots-of-other-tenants-fail-mget.md)
 - [`WATCH` was slow, and aborted without a write](bugs/watch-was-slow-and-aborted-needlessly.md)
 - [Wrong passwords delayed every tenant's `AUTH`](bugs/wrong-passwords-delayed-all-tenants.md)
+- [An uncontended `EXEC` replied `TRYAGAIN` if its second transfer was slower](bugs/slower-second-transfer-failed-an-exec.md)
+- [A `SET` with a time to live could fail the plain `SET`s of its batch](bugs/missing-clock-failed-plain-sets.md)
 - [Wrong passwords with distinct tenant names delay every new connection](bugs/wrong-tenant-names-delay-authentication.md)
 
 ## Tests, benchmarks and the build

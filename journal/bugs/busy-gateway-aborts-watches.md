@@ -1,6 +1,6 @@
 # A busy, healthy gateway lets its watches expire
 
-**Found by** the model-run test of the fixes for the gateway. **The fix is open** (V7). It is the rest of [J30](watch-was-slow-and-aborted-needlessly.md),
+**Found by** the model-run test of the fixes for the gateway. It was V7, the rest of [J30](watch-was-slow-and-aborted-needlessly.md),
 and release 0.3.0 has it too.
 
 **Promise.** `EXEC` may abort without a write only if the tenant was stalled for 5 s.
@@ -8,9 +8,13 @@ and release 0.3.0 has it too.
 **How it showed.** There was no fault. One connection watched 40,000 absent keys, and four others sent `EXISTS` of 20,000 other keys, with
 `threads_per_tenant = 1`, the default below 8 cores. After 25 s the `EXEC` aborted, although the tenant's slowest `SET` took 1.7 s. Without the load it committed.
 
-**Cause.** `EventLoop::renew_watches` renews 256 placeholders in each iteration. So a pass lasts one iteration for every 256 watches, which can exceed their
+**Cause.** `EventLoop::renew_watches` renewed 256 placeholders in each iteration. So a pass lasts one iteration for every 256 watches, which can exceed their
 time to live of 10 s.
 
-**Fix ideas, not tried.** Renew on another thread, or keep a placeholder while its node's lease lives and for 10 s after that.
+**Fix.** Each tenant's `WatchRenewer` has a thread and a session of its own, from the first watch of an absent key on. A batch that fails no longer ends the pass,
+and a pass that a fence ends is repeated after 100 ms instead of 1 s. A connection's renewals stop at its `EXEC`, with which they would conflict.
+The renewer shares the client's copy of each key: a second, lasting copy exceeded the memory cap of `test_most_and_longest_keys_are_watched_read_and_erased`.
 
-**Test:** `test_watches_outlast_a_busy_event_loop`, an expected failure. It delays each round trip by 2 ms, so that an iteration is slow on any machine.
+`test_watch_outlasts_slow_commands_of_its_tenant` again has a command that outlasts the time to live, and asserts that it does.
+
+**Test:** `test_watches_outlast_a_busy_event_loop`. It delays each round trip by 2 ms, so that an iteration is slow on any machine.

@@ -38,8 +38,6 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 - Not examined: the race in `claim_node_id`, a refusal that a restart repeats, and the earlier leads about waits and fences only.
 
 **Gateway**
-- A failed `compute_expiry` also fails the plain `SET`s of its batch.
-- A client that has mistyped its password can starve.
 - The manual's "once or never" for `UNKNOWN` now covers a partial `DEL`.
 - go-redis is believed to repeat a whole pipeline whose first reply is `TRYAGAIN`, although later commands of it can have taken effect.
 - One tenant in 2,002 shares another's signature, and waits with it.
@@ -73,7 +71,6 @@ designed, and so were those for the rest of [D5](restored-etcd-beside-a-silent-d
 | `check_mutant_names.sh` | The mutants of `src/services` |
 | `KeyReservationTest`, which replaced the test of F8 | That no unrelated key waits: it tolerates 5 false positives in 1,000 |
 | The tests with `SocketlessClient` | The timed refresh of tokens |
-| `test_watch_outlasts_slow_commands_of_its_tenant` | The renewal of placeholders, because its `WATCH` is now too fast |
 
 ## Not verified when the changes were made
 

@@ -23,7 +23,7 @@ Only one case is forced. A node that is fenced for longer than some timeout cann
 leave no trace, so that `EXEC` must abort. The model-run test of the fixes for the gateway argued that the rest can be fixed. None of this was tried:
 
 - While a node renews its lease, the pool can tell its stalled gateway from a dead one. A slow command or [a busy event loop](busy-gateway-aborts-watches.md) is
-  such a stall. Renewal on another thread would fix it.
+  such a stall. Renewal on another thread has since fixed that.
 - A timer alone loses the watches of a stalled gateway, and the lease alone aborts every watch after a pause of 1 s. Keeping a placeholder while the lease lives,
   and for 10 s after it, has neither drawback.
 - The memory must be held for a while, but the quota need not be: a write that lacks room could evict the placeholders of a fenced node. That aborts only the watches
