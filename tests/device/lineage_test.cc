@@ -257,6 +257,24 @@ TEST(DrainedDeviceTest, RunningOneBlocksNoNewPoolOnTheOthers) {
   }
 }
 
+TEST_F(LineageTest, OnlyAPoolThatHasLeftAllDevicesStopsTheirSecondPool) {
+  VirtualRack second_rack(3);
+  wait_for_redundancy(second_rack);
+  RackView view = get_view(*second_rack.processes[0]);
+  view.conflicting_reports.resize(1);
+  // The first devices fail in turn, and none is drained.
+  for (std::uint32_t id = 0; id < 3; ++id) {
+    rack.start_new_device();
+    rack.run_until([&] { return rack.request_change(id + 3, DeviceState::serving); });
+    rack.kill_device(id);
+    rack.run_for(10s);
+    view.conflicting_reports[0] = rack.processes[3]->make_report();
+    EXPECT_EQ(check_not_second_pool(view).has_value(), id < 2);
+  }
+  view.conflicting_reports[0].replicas.clear();
+  EXPECT_TRUE(check_not_second_pool(view));
+}
+
 TEST_F(LineageTest, RollingUpgradeKeepsTheKeyOfThePreviousRelease) {
   rack.restart_device(0);
   rack.run_for(200ms);
@@ -305,6 +323,25 @@ TEST_F(SharedClusterTest, BackupOfAnEarlierPoolReplacesNoPool) {
   rack.run_for(1s);
   wait_for_redundancy(rack);
   EXPECT_EQ(rack.get_stored_map().geometry.pool_id, pool_id);
+}
+
+TEST_F(SharedClusterTest, EmptyRetiredDevicesCreateNoSecondPool) {
+  const auto has_created_pool = [&] {
+    VirtualRack empty_rack(3);
+    empty_rack.store.shared_cluster =
+        std::make_shared<std::map<std::string, std::string>>(*rack.store.shared_cluster);
+    empty_rack.run_for(5s);
+    return empty_rack.is_available();
+  };
+  for (std::uint32_t id = 0; id < 3; ++id) {
+    EXPECT_TRUE(has_created_pool());
+    rack.start_new_device();
+    rack.run_until([&] { return rack.request_change(id + 3, DeviceState::serving); });
+    rack.run_until([&] { return rack.request_change(id, DeviceState::draining); });
+    rack.run_for(10s);
+    ASSERT_EQ(rack.get_stored_map().devices[id].state, DeviceState::drained);
+  }
+  EXPECT_FALSE(has_created_pool());
 }
 
 // Only device 0 reads the map in which it excludes device 1.

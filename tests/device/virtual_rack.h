@@ -20,6 +20,9 @@ namespace rackpool::device {
 
 class VirtualStore final : public MapStore {
  public:
+  // In `shared_cluster`, it has a copy of the last value that was stored.
+  static constexpr const char* kLatestValueKey = "latest";
+
   [[nodiscard]] bool is_restorable() const override { return shared_cluster != nullptr; }
 
   Result<StoredValue> load_value(const RackView& view) override {
@@ -40,7 +43,7 @@ class VirtualStore final : public MapStore {
       if (key == value.key && (expected.key.empty() || expected.key == key) &&
           expected.bytes == value.bytes) {
         value.bytes = bytes;
-        if (shared_cluster) (*shared_cluster)[key] = bytes;
+        if (shared_cluster) (*shared_cluster)[key] = (*shared_cluster)[kLatestValueKey] = bytes;
       }
     };
     if (holds_changes || (loses_responses && random() % 3 == 0)) {
@@ -49,6 +52,10 @@ class VirtualStore final : public MapStore {
     }
     apply();
     return value;
+  }
+
+  Result<StoredValue> load_previous_value(const RackView& /*view*/) override {
+    return shared_cluster ? StoredValue{"", (*shared_cluster)[kLatestValueKey]} : StoredValue{};
   }
 
   // As a new generation of private members.

@@ -173,6 +173,65 @@ def test_erased_drained_devices_join_the_pool_instead_of_creating_another(machin
     machines.assert_pool_is_whole(serving_count=6)
 
 
+def start_wiped_devices_alone(machines):
+    machines.stop_devices(0, 1, 2, keeps_pool=False)
+    machines.stop_devices(3, 4, 5)
+    for device in range(3):
+        machines.start_device(device)
+
+
+def test_second_pool_serves_no_node_of_the_first_and_stops_when_that_returns(machines):
+    pool_id = retire_original_devices(machines)
+    wait_until((machines.client.directory / "nodes/rackpool.devices").exists)
+    start_wiped_devices_alone(machines)
+    wait_for_repair(machines.racks[0], 3)
+    second_pool_id = get_status(machines.racks[0])["pool"]["id"]
+    assert second_pool_id != pool_id
+    machines.client.run_command("down", "--keep-pool", reap_timeout=0)
+    machines.client.run_command("node", "--detach", node=0, metrics_listen="off", check=False,
+                                pool_address=format_addresses(range(3)),
+                                credentials=machines.credentials)
+    wait_for_log(machines.client, "only a second pool of 3 devices answers")
+    machines.client.run_command("down", "--keep-pool", reap_timeout=0)
+
+    machines.start_device(5)
+    for rack in machines.racks[:3]:
+        wait_for_log(rack, "which is a second pool: device 5 has")
+    machines.stop_devices(0, 1, 2, 5)
+    machines.racks[0].expect_error(EXIT_OTHER, "which is a second pool", "pool", "--detach",
+                                   **machines.get_options(0))
+    # The second pool has kept its memory.
+    for device in range(3):
+        (machines.racks[device].directory / f"nodes/device-{device}.conflict").unlink()
+        machines.start_device(device)
+    wait_for_repair(machines.racks[0], 3)
+    assert get_status(machines.racks[0])["pool"]["id"] == second_pool_id
+
+    for device in range(3, 6):
+        machines.start_device(device)
+    for device in range(3):
+        wait_until((machines.racks[device].directory / f"nodes/device-{device}.conflict").exists)
+    machines.stop_devices(0, 1, 2, keeps_pool=False)
+    for device in range(3):
+        machines.start_device(device)
+    machines.start_nodes(serving_count=6)
+    machines.assert_pool_is_whole(serving_count=6)
+
+
+def test_wiped_retired_devices_find_their_pool_in_the_operators_etcd(machines, tmp_path):
+    with run_etcd(tmp_path / "etcd"):
+        machines.options["etcd"] = ETCD_URL
+        pool_id = retire_original_devices(machines)
+        start_wiped_devices_alone(machines)
+        wait_for_log(machines.racks[0], "has moved from these 3 devices to later ones")
+        assert not any(read_files(rack) for rack in machines.racks[:3])
+        for device in range(3, 6):
+            machines.start_device(device)
+        machines.wait_for_repair(machines.racks[0], 6)
+        assert get_status(machines.racks[0])["pool"]["id"] == pool_id
+        machines.assert_pool_is_whole()
+
+
 @mark_known_issue("Nothing tells an empty device that its pool has moved to other devices.")
 def test_wiped_retired_devices_that_start_first_create_no_second_pool(machines):
     pool_id = retire_original_devices(machines)

@@ -15,6 +15,31 @@
 #include "core/pool/pool_migration.h"
 
 namespace rackpool {
+namespace {
+
+// Empty devices at `location.address` can have created a second pool. No map of the recorded pool,
+// or of one that replaces it, has fewer devices than the record.
+Result<std::shared_ptr<Fabric>> open_remote_devices(const PoolLocation& location) {
+  const std::filesystem::path path =
+      resolve_rack_directory(location.rack_directory) / kDeviceListPath;
+  std::string recorded_list;
+  std::getline(std::ifstream(path), recorded_list);
+  if (!recorded_list.starts_with(location.address + ","))
+    return tcp::open_device_fabric(split_list(location.address), location.credentials_directory);
+  const std::vector<std::string> addresses = split_list(recorded_list);
+  return tcp::open_device_fabric(
+      addresses, location.credentials_directory, [&](const ShardMap& map) -> Status {
+        if (map.device_count >= addresses.size()) return {};
+        return make_error(
+            ErrorCode::unavailable,
+            concatenate("only a second pool of ", map.device_count,
+                        " devices answers, and the pool ", "has moved to later ones of ",
+                        recorded_list, "; start those, or give that ",
+                        "pool up with 'rackpool down' here or by deleting ", path.native()));
+      });
+}
+
+}  // namespace
 
 Result<std::shared_ptr<Fabric>> open_local_fabric(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, open_migrated_file(path));
@@ -57,7 +82,7 @@ Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
     return open_tcp_fabric(resolved.address, resolved.credentials_directory);
   const local::DeviceFiles files(resolve_rack_directory(resolved.rack_directory));
   if (!location.address.empty() || ::access(files.get_marker_path().c_str(), F_OK) != 0)
-    return tcp::open_device_fabric(addresses, resolved.credentials_directory);
+    return open_remote_devices(resolved);
   return local::open_device_fabric(files, addresses.size());
 }
 

@@ -153,6 +153,10 @@ struct RackLayout {
   [[nodiscard]] std::filesystem::path get_device_map_file(std::uint32_t device_id) const {
     return get_device(device_id).directory += ".map";
   }
+  // It has the error with which a device of a second pool has stopped, and prevents its start.
+  [[nodiscard]] std::filesystem::path get_device_conflict_file(std::uint32_t device_id) const {
+    return get_device(device_id).directory += ".conflict";
+  }
 };
 
 }  // namespace rackpool::daemon

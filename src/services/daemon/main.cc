@@ -26,6 +26,7 @@
 #include "core/node/node_ids.h"
 #include "core/page_cache/pool_properties.h"
 #include "services/daemon/client.h"
+#include "services/daemon/device_list.h"
 #include "services/daemon/disk_reserve.h"
 #include "services/daemon/gateway_metrics.h"
 #include "services/daemon/host_record.h"
@@ -394,6 +395,7 @@ class Daemon {
   std::optional<Metrics> metrics_;
   std::unique_ptr<HttpServer> http_server_;
   HandlerTable handlers_;
+  std::jthread device_list_writer_ = start_device_list_writer(node_, location_);
 };
 
 NodeClaim load_claim(const RackLayout& rack, NodeId node_id) {

@@ -222,6 +222,26 @@ bool Controller::is_poll_due(const RackView& view) const {
          next_poll_time_;
 }
 
+bool Controller::may_create_first_pool(const RackView& view) {
+  const Result<StoredValue> value = store_.load_previous_value(view);
+  std::string problem = value ? "" : value.error().message;
+  if (value) {
+    const Result<ShardMap> map = ShardMap::decode(to_bytes(value->bytes));
+    if (!map || count_retired_devices(*map) < view.get_device_count() ||
+        RACKPOOL_MUTANT(ignore_previous_pool)) {
+      return true;
+    }
+    problem = fmt::format(
+        "pool {:x} has moved from these {} devices to later ones, such as {}; start those, or give "
+        "that pool up by deleting the etcd keys with the prefix {}",
+        map->geometry.pool_id, view.get_device_count(),
+        map->devices[count_retired_devices(*map)].address, value->key);
+  }
+  if (std::exchange(creation_problem_, problem) != problem)
+    spdlog::error("cannot create a pool: {}", problem);
+  return false;
+}
+
 std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
   const std::shared_ptr<const ShardMap> map = host_.get_map();
   // After a power failure of all devices, only the maps on their disks are left.
@@ -242,6 +262,7 @@ std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
       seeding_device != view.own_device) {
     return std::nullopt;
   }
+  if (!map && !may_create_first_pool(view)) return std::nullopt;
   if (!map || is_pool_gone) return create_pool(map.get());
   ShardMap seed_map = *map;
   // Release 0.3.0 cannot decode a map with a branch.

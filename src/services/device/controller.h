@@ -44,6 +44,9 @@ class MapStore {
   [[nodiscard]] virtual Result<StoredValue> compare_and_swap(const RackView& view,
                                                              const StoredValue& expected,
                                                              const std::string& bytes) = 0;
+  // Returns the latest value that devices at these addresses have stored under any key, if the
+  // store outlives them. Its `key` is a prefix of the keys that were searched.
+  [[nodiscard]] virtual Result<StoredValue> load_previous_value(const RackView& view) = 0;
 };
 
 // The device's own replicas and map.
@@ -81,7 +84,7 @@ class Controller {
   Controller(MapStore& store, ReplicaHost& host, Clock& clock, std::string own_address = {})
       : store_(store), host_(host), clock_(clock), own_address_(std::move(own_address)) {}
 
-  // Makes at most one call to the store. Returns whether the next step should follow at once.
+  // Makes at most one change of the store. Returns whether the next step should follow at once.
   // `whole_view` was taken after the previous step.
   bool run_step(const RackView& whole_view);
   void handle_peer_map(const ShardMap& map);
@@ -111,6 +114,9 @@ class Controller {
   // Returns the first map of an empty pool, which continues the lineage of `previous` if that is
   // not null.
   [[nodiscard]] std::optional<ShardMap> create_pool(const ShardMap* previous);
+  // For devices without a map. False if the store shows that their pool has moved to other devices,
+  // or cannot be searched.
+  [[nodiscard]] bool may_create_first_pool(const RackView& view);
   // Returns the map that this device must write to an outdated store, if any.
   [[nodiscard]] std::optional<ShardMap> find_seed_map(const RackView& view);
 
@@ -134,6 +140,8 @@ class Controller {
   std::optional<StoredValue> outdated_value_;
   // Of the last call to the store.
   std::optional<ErrorCode> store_error_code_;
+  // The last one that `may_create_first_pool` has logged.
+  std::string creation_problem_;
   std::mutex peer_map_mutex_;
   // Guarded by `peer_map_mutex_`.
   bool accepts_peer_maps_ = true;

@@ -27,7 +27,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     heartbeat_count, answered_heartbeats, poll_count, unreached_period_count, is_isolated,
     proposal_base_version, store_digest, generation, has_etcd_member, is_etcd_member_current,
     etcd_voter_ids, lineage, lost_replicas, peer_process_ids, store_key_number, disk_state,
-    disk_problem, attached_poll_count, is_etcd_disk_full, etcd_failure_count)
+    disk_problem, attached_poll_count, is_etcd_disk_full, etcd_failure_count, retired_device_count)
 
 namespace {
 
@@ -52,6 +52,7 @@ void DeviceReport::set_map(const ShardMap& map) {
   device_states = map.list_device_states();
   lineage = map.lineage;
   lost_replicas = map.list_lost_replicas();
+  retired_device_count = count_retired_devices(map);
 }
 
 bool DeviceReport::names_process(const DeviceReport& report) const {
@@ -107,6 +108,18 @@ Result<ControlResponse> decode_response(Bytes bytes) try {
   return response;
 } catch (const json::exception& error) {
   return make_error(ErrorCode::corrupt, concatenate("malformed device report: ", error.what()));
+}
+
+std::uint32_t count_retired_devices(const ShardMap& map) {
+  std::uint32_t lowest_id = map.device_count;
+  for (const ReplicaChain& chain : map.chains) {
+    if (!chain.head.exists()) return 0;
+    for (const ChainMember& member : chain.list_members()) {
+      if (member.exists() && !chain.is_lost)
+        lowest_id = std::min(lowest_id, to_integer(member.device));
+    }
+  }
+  return lowest_id == map.device_count ? 0 : lowest_id;
 }
 
 std::uint64_t compute_address_digest(const std::vector<std::string>& addresses) {

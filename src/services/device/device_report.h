@@ -46,6 +46,8 @@ struct DeviceReport {
   std::vector<DeviceState> device_states;
   Lineage lineage;
   std::vector<ReplicaId> lost_replicas;
+  // See count_retired_devices.
+  std::uint32_t retired_device_count = 0;
   // Both lists are read after `map_version`. So if that map names a replica on this device that
   // `replicas` lacks, then either the replica has ended for good, or a later map exists.
   std::vector<ReplicaReport> replicas;
@@ -144,6 +146,10 @@ struct ControlResponse {
 // Both fail with `corrupt`.
 [[nodiscard]] Result<ControlRequest> decode_request(Bytes bytes);
 [[nodiscard]] Result<ControlResponse> decode_response(Bytes bytes);
+
+// Returns the lowest id of a device with a member, or 0 if `map` has a shard without a head or only
+// lost shards. The pool needs none of the devices below that id, which settings may list alone.
+[[nodiscard]] std::uint32_t count_retired_devices(const ShardMap& map);
 
 [[nodiscard]] std::uint64_t compute_address_digest(const std::vector<std::string>& addresses);
 

@@ -123,6 +123,18 @@ Result<std::string> EtcdClient::load_value(const std::string& key) {
   return call_method("kv/range", {{"key", encode_base64(key)}}, parse_range);
 }
 
+Result<std::string> EtcdClient::load_latest_value(const std::string& prefix) {
+  std::string range_end = prefix;
+  ++range_end.back();
+  return call_method("kv/range",
+                     {{"key", encode_base64(prefix)},
+                      {"range_end", encode_base64(range_end)},
+                      {"sort_target", "MOD"},
+                      {"sort_order", "DESCEND"},
+                      {"limit", 1}},
+                     parse_range);
+}
+
 Result<std::string> EtcdClient::compare_and_swap(const std::string& key,
                                                  const std::string& expected_value,
                                                  const std::string& new_value) {

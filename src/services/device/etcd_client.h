@@ -48,6 +48,9 @@ class EtcdClient {
                                                      const std::string& expected_value,
                                                      const std::string& new_value);
 
+  // As `load_value`, for the last modified key that begins with `prefix`, which is ASCII and not
+  // empty.
+  [[nodiscard]] Result<std::string> load_latest_value(const std::string& prefix);
   // As `load_value`, but fails unless the cluster would also store a value at `key`. It creates no
   // revision.
   [[nodiscard]] Result<std::string> load_writable_value(const std::string& key);

@@ -25,6 +25,7 @@ class EtcdMapStore final : public MapStore {
   [[nodiscard]] Result<StoredValue> compare_and_swap(const RackView& view,
                                                      const StoredValue& expected,
                                                      const std::string& bytes) override;
+  [[nodiscard]] Result<StoredValue> load_previous_value(const RackView& view) override;
   // For the thread of the calls, with one for each device of their views.
   void set_addresses(std::vector<DeviceAddress> addresses) {
     options_.addresses = std::move(addresses);
@@ -33,6 +34,8 @@ class EtcdMapStore final : public MapStore {
   void set_cut(bool is_cut) { is_cut_.store(is_cut); }
 
  private:
+  // The key for the `store_key_number` 0.
+  [[nodiscard]] std::string get_previous_release_key() const;
   // Selects the client's endpoints, and returns the key.
   [[nodiscard]] Result<std::string> prepare_call(const RackView& view);
 

@@ -107,6 +107,23 @@ bool should_forget_map(const RackView& view) {
   });
 }
 
+Status check_not_second_pool(const RackView& view) {
+  const DeviceReport& own_report = view.get_own_report();
+  for (const DeviceReport& report : view.conflicting_reports) {
+    if (own_report.has_replicas() && report.has_replicas() &&
+        report.retired_device_count >= own_report.device_states.size() &&
+        !check_compatible(own_report, report)) {
+      return make_error(
+          ErrorCode::conflict,
+          concatenate("device ", to_integer(own_report.device), " has ", describe_map(own_report),
+                      ", which is a second pool: device ", to_integer(report.device), " has ",
+                      describe_map(report), ", which has moved from the first ",
+                      report.retired_device_count, " of these addresses to later devices"));
+    }
+  }
+  return {};
+}
+
 bool has_reports_for_seed(const RackView& view, const ShardMap* map) {
   if (view.has_all_reports()) return true;
   if (map == nullptr || !view.conflicting_reports.empty()) return false;

@@ -22,6 +22,11 @@ namespace rackpool::device {
 // its maps up if a device runs release 0.3.0, which can join only a pool without a lineage.
 [[nodiscard]] bool should_forget_map(const RackView& view);
 
+// Fails with `conflict`, and names both maps, if this device has replicas of a second pool: a
+// device with replicas contradicts its map, and has retired all devices of that map. Those can have
+// created their pool only while that device was silent.
+[[nodiscard]] Status check_not_second_pool(const RackView& view);
+
 // Whether `after` has a new term that may lack a complete member of `before`.
 [[nodiscard]] bool may_exclude_member(const ReplicaChain& before, const ReplicaChain& after);
 

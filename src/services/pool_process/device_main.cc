@@ -85,6 +85,8 @@ Status save_memory(const daemon::RackLayout& rack, std::uint32_t device_id,
 
 Status run_device(const daemon::RackLayout& rack, std::uint32_t device_id) {
   RACKPOOL_TRY(reserve_standard_descriptors());
+  if (Result<std::string> conflict = daemon::read_file(rack.get_device_conflict_file(device_id)))
+    return make_error(ErrorCode::conflict, std::move(*conflict));
   sigset_t signals = tcp::prepare_server_process();
   sigaddset(&signals, daemon::kCutSignal);
   sigaddset(&signals, kPoolReplacedSignal);

@@ -14,10 +14,12 @@
 #include "core/fabric/transport/tcp/endpoint.h"
 #include "services/device/disk_monitor.h"
 #include "services/device/etcd_map_store.h"
+#include "services/device/lineage_check.h"
 #include "services/device/reset_counter.h"
 #include "services/device/shard_host.h"
 #include "services/device/store_key.h"
 #include "services/pool_process/device_server.h"
+#include "services/support/file_replacement.h"
 #include "services/support/files.h"
 
 namespace rackpool::device {
@@ -84,6 +86,7 @@ class RunningDevice final : public DeviceProcess {
     // A rack directory with the first two devices has started all of them.
     if (!exists(rack.get_device(0).directory) || !exists(rack.get_device(1).directory))
       discovery_end_time_ = clock_.get_time() + kDiscoveryTimeout;
+    conflict_file_ = rack.get_device_conflict_file(settings_.device_id);
     PoolOptions pool = settings_.pool;
     pool.is_remote = true;
     host_ = std::make_unique<ShardHost>(ShardHostOptions{
@@ -215,6 +218,19 @@ class RunningDevice final : public DeviceProcess {
                      "; stop one of the two, or give a new device the next pool.device_id")});
   }
 
+  // The file prevents the next start, at which the other pool may be silent again.
+  void stop_if_second_pool(const RackView& view) {
+    const Status status = check_not_second_pool(view);
+    if (!on_failure_ || status) return;
+    const std::string message =
+        concatenate(status.error().message, ". Both keep their memory; run 'rackpool down' here ",
+                    "and start this device again, or stop the other pool's devices and delete ",
+                    conflict_file_.native());
+    std::exchange(on_failure_, nullptr)({ErrorCode::conflict, message});
+    if (const Status write = replace_file(conflict_file_, message, Durability::power_loss); !write)
+      spdlog::error("cannot record the conflict: {}", write.error().message);
+  }
+
   [[nodiscard]] std::vector<DeviceAddress> list_etcd_addresses() const {
     std::vector<DeviceAddress> addresses;
     for (const std::string& text : list_addresses())
@@ -225,6 +241,7 @@ class RunningDevice final : public DeviceProcess {
   void update_peers() {
     const RackView view = get_view();
     stop_if_duplicate(view);
+    stop_if_second_pool(view);
     if (!supervisor_ && !is_discovering_pool(view))
       store_key_number_.store(select_store_key_number(view));
     std::vector<std::string> addresses = list_addresses();
@@ -331,7 +348,8 @@ class RunningDevice final : public DeviceProcess {
       response.map = *map;
     if (request->pool_id == 0 && response.report.has_map()) response.addresses = list_addresses();
     if (const auto& sender = request->sender;
-        sender && !map && sender->address_digest == identity_.address_digest) {
+        sender && sender->address_digest == identity_.address_digest &&
+        (!map || to_integer(sender->device) >= map->device_count)) {
       const std::lock_guard lock(address_mutex_);
       learn_address(to_integer(sender->device), sender->address);
     }
@@ -393,9 +411,10 @@ class RunningDevice final : public DeviceProcess {
   const daemon::Settings settings_;
   // For the thread of `update_peers`.
   std::function<void(Error)> on_failure_;
+  std::filesystem::path conflict_file_;
   const std::vector<std::string> addresses_;
   mutable std::mutex address_mutex_;
-  // From heartbeats before the first adoption, by device id. Unknown ones are empty.
+  // From heartbeats, for the devices that the map lacks, by device id. Unknown ones are empty.
   std::vector<std::string> learned_addresses_;
   std::atomic<std::uint64_t> store_key_number_{0};
   TimePoint discovery_end_time_;

@@ -223,6 +223,8 @@ Status remove_device_memory(const RackLayout& rack) {
     for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id)
       ::unlink(rack.get_device_map_file(id).c_str());
   }
+  for (std::uint32_t id = 0; id < daemon::kMaxDeviceCount; ++id)
+    ::unlink(rack.get_device_conflict_file(id).c_str());
   ::unlink(rack.get_conversion_file().c_str());
   return {};
 }

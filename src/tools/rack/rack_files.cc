@@ -11,6 +11,7 @@
 #include "core/base/errors.h"
 #include "core/node/access.h"
 #include "core/pool/attached_nodes.h"
+#include "core/pool/open_fabric.h"
 #include "core/pool/stored_pool.h"
 #include "services/mount/layers/process_mounts.h"
 #include "services/snapshotter/state_files.h"
@@ -439,6 +440,7 @@ Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool kee
   ::unlink(rack.get_supervisor().get_log_file().c_str());
   ::unlink(rack.get_reserve_file().c_str());
   if (!keeps_pool) ::unlink(rack.get_host_file().c_str());
+  if (!keeps_pool) ::unlink((rack.directory / kDeviceListPath).c_str());
   if (!keeps_pool && !has_kept_snapshots(rack))
     ::unlink(rack.get_automatic_directory_link().c_str());
   remove_temporary_files(rack.get_nodes_directory());

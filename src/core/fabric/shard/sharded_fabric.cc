@@ -58,7 +58,7 @@ class ShardedFabric final : public EmulatedFabric {
 
 // Returns the newest map of those that arrive first.
 Result<ShardMap> fetch_map(Runtime& runtime, Channel& channel, std::uint32_t device_count,
-                           Duration timeout) {
+                           Duration timeout, const MapCheck& check_map) {
   const RequestHeader header{.type = RequestType::get_map};
   std::vector<Call> calls(device_count);
   std::vector<Call*> all_calls;
@@ -81,6 +81,8 @@ Result<ShardMap> fetch_map(Runtime& runtime, Channel& channel, std::uint32_t dev
           call.header.status != ResponseStatus::success)
         continue;
       Result<ShardMap> received = ShardMap::decode(call.body);
+      if (const Status status = received && check_map ? check_map(*received) : Status{}; !status)
+        received = tl::unexpected(status.error());
       if (!map || (received && received->version > map->version)) map = std::move(received);
     }
     if (is_last_round) break;
@@ -94,9 +96,10 @@ Result<ShardMap> fetch_map(Runtime& runtime, Channel& channel, std::uint32_t dev
 Result<std::shared_ptr<Fabric>> open_sharded_fabric(Runtime& runtime, ChannelFactory create_channel,
                                                     std::uint32_t device_count, Duration timeout,
                                                     const MapperFactory& create_mapper,
-                                                    MapObserver observe_map) {
+                                                    MapObserver observe_map,
+                                                    const MapCheck& check_map) {
   const std::unique_ptr<Channel> channel = create_channel(1);
-  const Result<ShardMap> map = fetch_map(runtime, *channel, device_count, timeout);
+  const Result<ShardMap> map = fetch_map(runtime, *channel, device_count, timeout, check_map);
   channel->close();
   if (!map) return tl::unexpected(map.error());
   if (map->get_chain(kRootShard).is_lost) return tl::unexpected(map->make_loss_error());

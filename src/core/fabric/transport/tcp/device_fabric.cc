@@ -345,7 +345,8 @@ class DeviceChannel final : public shard::Channel {
 }  // namespace
 
 Result<std::shared_ptr<Fabric>> open_device_fabric(
-    const std::vector<std::string>& addresses, const std::filesystem::path& credentials_directory) {
+    const std::vector<std::string>& addresses, const std::filesystem::path& credentials_directory,
+    const std::function<Status(const ShardMap&)>& check_map) {
   RACKPOOL_ASSIGN(context, create_tls_context(credentials_directory, TlsRole::node));
   const auto directory = std::make_shared<DeviceDirectory>();
   directory->context.reset(context.release());
@@ -365,7 +366,8 @@ Result<std::shared_ptr<Fabric>> open_device_fabric(
       [directory, addresses](const ShardMap& map) {
         const std::scoped_lock lock(directory->mutex);
         directory->addresses = map.extend_addresses(addresses);
-      });
+      },
+      check_map);
   if (fabric || !directory->was_access_denied.load()) return fabric;
   return make_error(ErrorCode::access_denied,
                     "TLS with the pool's devices failed; both sides need credentials from the same "

@@ -2,11 +2,13 @@
 #pragma once
 
 #include "core/fabric/link.h"
+#include "core/fabric/shard/shard_map.h"
 
 namespace rackpool::tcp {
 
-// `addresses` are those of all devices, by device id.
+// `addresses` are those of all devices, by device id. See open_sharded_fabric for `check_map`.
 [[nodiscard]] Result<std::shared_ptr<Fabric>> open_device_fabric(
-    const std::vector<std::string>& addresses, const std::filesystem::path& credentials_directory);
+    const std::vector<std::string>& addresses, const std::filesystem::path& credentials_directory,
+    const std::function<Status(const ShardMap&)>& check_map = {});
 
 }  // namespace rackpool::tcp
