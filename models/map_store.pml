@@ -9,7 +9,8 @@
  * Invariant: no device adopts a map of the second store that contradicts an adopted one of the
  * first. So the second store starts from a version that no adopted map of the first exceeds.
  *
- * map_lineage.pml adds forks, duplicate device ids and restored stores.
+ * map_lineage.pml adds forks, duplicate device ids and restored stores, and restored_store.pml
+ * restores beside silent devices.
  *
  * must fail: SEED_WITHOUT_ALL_REPORTS SEED_OWN_MAP SWITCH_DURING_CALL ADOPT_PEER_MAP_AFTER_SWITCH
  */

@@ -348,10 +348,12 @@ TEST_F(SharedClusterTest, EmptyRetiredDevicesCreateNoSecondPool) {
 TEST_F(SharedClusterTest, RestoreBesideASilentDeviceLosesNoWrite) {
   rack.run_for(5s);
   const std::map<std::string, std::string> backup = *rack.store.shared_cluster;
-  rack.store.cut_devices = {DeviceId{2}};
+  rack.store.writable_devices = {DeviceId{0}};
   rack.store.holds_changes = true;
   rack.processes[1]->is_paused = true;
   ASSERT_LT(rack.run_until([&] { return !rack.store.delayed_changes.empty(); }), 1s);
+  rack.store.writable_devices.clear();
+  rack.store.cut_devices = {DeviceId{2}};
   rack.cut_links.emplace(0, 2);
   rack.store.holds_changes = false;
   std::exchange(rack.store.delayed_changes, {}).front()();

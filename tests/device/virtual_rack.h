@@ -39,6 +39,7 @@ class VirtualStore final : public MapStore {
   Result<StoredValue> compare_and_swap(const RackView& view, const StoredValue& expected,
                                        const std::string& bytes) override {
     RACKPOOL_TRY(load_value(view));
+    if (!writable_devices.empty() && !writable_devices.contains(view.own_device)) return value;
     const auto apply = [this, key = value.key, expected, bytes] {
       if (key == value.key && (expected.key.empty() || expected.key == key) &&
           expected.bytes == value.bytes) {
@@ -66,6 +67,8 @@ class VirtualStore final : public MapStore {
   std::shared_ptr<std::map<std::string, std::string>> shared_cluster;
   bool is_up = true;
   std::set<DeviceId> cut_devices;
+  // Unless it is empty, the changes of other devices have no effect.
+  std::set<DeviceId> writable_devices;
   // A third of the changes then fail, and take effect at some later time.
   bool loses_responses = false;
   // Every change fails, and takes effect only after this is reset.
@@ -394,7 +397,7 @@ class VirtualRack {
     if (const ShardMap* const map = peer.get_adopted_map();
         map != nullptr && !is_drained &&
         map->device_count > to_integer(process.make_report().device))
-      process.controller.handle_peer_map(*map);
+      process.controller.handle_peer_map(process.make_report().device, *map);
   }
 
   void run_controller(std::uint32_t id, VirtualProcess& process) {

@@ -53,12 +53,46 @@ Status apply_plan(ShardMap& map, const ReplicaPlan& plan, const ChainMember& mem
 void Controller::add_to_report(DeviceReport& report) const {
   report.has_space = clock_.get_time() >= next_allocation_time_.load();
   report.proposal_base_version = proposal_base_version_.load();
+  report.proposed_version = proposed_version_.load();
   report.store_digest = store_digest_.load();
 }
 
-void Controller::handle_peer_map(const ShardMap& map) {
+bool Controller::needs_witness(DeviceId own_device, const ShardMap* map,
+                               const ShardMap& next) const {
+  return store_.is_restorable() && map != nullptr && has_excluding_head(*map, next, own_device) &&
+         !RACKPOOL_MUTANT(adopt_without_second_reader);
+}
+
+// A peer reports a digest after its adoption, or while it waits for a later exclusion of its own.
+bool Controller::has_witnesses(const RackView& view, const ShardMap& map, const ShardMap& next,
+                               std::uint64_t store_digest) const {
+  const DeviceSet readers = select_devices(view, [&](const DeviceReport& report) {
+    return report.device == view.own_device ||
+           (store_digest != 0 && report.store_digest == store_digest) ||
+           (report.has_adopted_map && report.get_map_position().descends_from(next.get_position()));
+  });
+  if (RACKPOOL_MUTANT(accept_any_witness)) return readers.count() >= 2;
+  return (readers & (witnesses_.any() ? witnesses_ : select_witnesses(map))).count() >= 2;
+}
+
+bool Controller::update_witnesses(const RackView& view, const ShardMap& map) {
+  if (!store_.is_restorable()) return true;
+  if (is_witness_quorum(map, select_devices(view, [&](const DeviceReport& report) {
+                          return report.get_map_position().descends_from(map.get_position());
+                        }))) {
+    witnesses_ = select_witnesses(map);
+  }
+  // Repeated proposals to a store that is down would raise each other's versions without limit. A
+  // witness that does not reach the store may still adopt its `unconfirmed_map_`.
+  return store_digest_.load() != 0 &&
+         is_witness_quorum(map, select_devices(view, &DeviceReport::store_digest));
+}
+
+// A peer may have been silent during a restore, and the store may have another successor by now.
+void Controller::handle_peer_map(DeviceId own_device, const ShardMap& map) {
   const std::lock_guard lock(peer_map_mutex_);
-  if (accepts_peer_maps_) host_.adopt_map(map);
+  if (accepts_peer_maps_ && !needs_witness(own_device, host_.get_map().get(), map))
+    host_.adopt_map(map);
 }
 
 void Controller::handle_request(const ControlRequest& request) {
@@ -183,8 +217,11 @@ bool Controller::handle_result(const RackView& view, const ShardMap* map,
     if (std::exchange(store_error_code_, result.error().code) != result.error().code)
       spdlog::warn("cannot reach the shard map's store: {}", result.error().message);
     next_poll_time_ = {};
+    if (map != nullptr && unconfirmed_map_ && has_witnesses(view, *map, *unconfirmed_map_, 0))
+      host_.adopt_map(get_checked(std::exchange(unconfirmed_map_, std::nullopt)));
     return false;
   }
+  unconfirmed_map_.reset();
   if (std::exchange(store_error_code_, std::nullopt)) spdlog::info("reached the shard map's store");
   const Result<ShardMap> stored_map = ShardMap::decode(to_bytes(result->bytes));
   bool is_new = false;
@@ -196,8 +233,10 @@ bool Controller::handle_result(const RackView& view, const ShardMap* map,
   const std::uint64_t digest = hash_text(result->bytes, hash_text(result->key, 0)) | 1;
   if (!is_store_current) {
     outdated_value_ = *result;
-  } else if (map != nullptr && store_.is_restorable() &&
-             needs_second_reader(view, *map, *stored_map, digest)) {
+  } else if (view.get_own_report().has_adopted_map &&
+             needs_witness(view.own_device, map, *stored_map) &&
+             !has_witnesses(view, *map, *stored_map, digest)) {
+    unconfirmed_map_ = *stored_map;
     next_poll_time_ = {};
   } else {
     const DeviceReport& report = view.get_own_report();
@@ -211,7 +250,7 @@ bool Controller::handle_result(const RackView& view, const ShardMap* map,
   return is_new;
 }
 
-// A peer that has read another value may be waiting for a second reader.
+// A peer that has read another value may be waiting for a witness.
 bool Controller::is_poll_due(const RackView& view) const {
   const bool has_other_value =
       store_.is_restorable() && has_report(view, [this](const DeviceReport& report) {
@@ -271,6 +310,15 @@ std::optional<ShardMap> Controller::find_seed_map(const RackView& view) {
   return seed_map;
 }
 
+bool Controller::propose_map(const RackView& view, const ShardMap& map, ShardMap next) {
+  next.version = std::max(next.version, map.version + 1);
+  if (store_.is_restorable() && has_excluding_head(map, next, view.own_device))
+    next.version = std::max(next.version, compute_exclusion_version(view, map));
+  proposed_version_.store(std::max(proposed_version_.load(), next.version));
+  return handle_result(view, &map,
+                       store_.compare_and_swap(view, {.bytes = encode_map(map)}, encode_map(next)));
+}
+
 bool Controller::run_step(const RackView& whole_view) {
   if (should_forget_map(whole_view)) {
     host_.forget_map();
@@ -289,15 +337,13 @@ bool Controller::run_step(const RackView& whole_view) {
   } else if (report.has_adopted_map) {
     if (map->version != report.map_version) return true;
     ShardMap next = plan_map(view, *map);
-    if (proposal_base_version_.load() == map->version) {
-      next.version = std::max(next.version, map->version + 1);
-      return handle_result(
-          view, map.get(),
-          store_.compare_and_swap(view, {.bytes = encode_map(*map)}, encode_map(next)));
-    }
-    if (next.version != map->version) {
-      proposal_base_version_.store(map->version);
-      return true;
+    if (update_witnesses(view, *map)) {
+      if (proposal_base_version_.load() == map->version)
+        return propose_map(view, *map, std::move(next));
+      if (next.version != map->version) {
+        proposal_base_version_.store(map->version);
+        return true;
+      }
     }
     if (!is_poll_due(view)) return false;
   }

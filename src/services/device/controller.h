@@ -13,14 +13,15 @@
 // 5. A device adopts only a descendant of its map, which calls none of its replicas lost. Each
 //    seeding begins a branch of the lineage. See lineage_check.h.
 // 6. A process writes to the store only while its identity is confirmed. See RackView.
-// 7. If the store can be restored, a head adopts a map that excludes a member only after a peer has
-//    read that map. See `needs_second_reader`.
+// 7. If the store can be restored, a head adopts a map that excludes a member only after two
+//    witnesses have it, and a proposal needs the reports of all but one. See witnesses.h.
 #pragma once
 
 #include <atomic>
 #include <map>
 
 #include "services/device/map_planner.h"
+#include "services/device/witnesses.h"
 
 namespace rackpool::device {
 
@@ -87,10 +88,10 @@ class Controller {
   // Makes at most one change of the store. Returns whether the next step should follow at once.
   // `whole_view` was taken after the previous step.
   bool run_step(const RackView& whole_view);
-  void handle_peer_map(const ShardMap& map);
+  void handle_peer_map(DeviceId own_device, const ShardMap& map);
   // Keeps the latest `request` that has a change.
   void handle_request(const ControlRequest& request);
-  // Sets `has_space`, `proposal_base_version` and `store_digest`.
+  // Sets `has_space`, `proposal_base_version`, `proposed_version` and `store_digest`.
   void add_to_report(DeviceReport& report) const;
 
  private:
@@ -110,6 +111,16 @@ class Controller {
   void update_pending_replicas(const ShardMap& map, const std::vector<ReplicaPlan>& plans);
   // `map` is the host's from before the call to the store. Returns whether it adopted a new one.
   bool handle_result(const RackView& view, const ShardMap* map, const Result<StoredValue>& result);
+  // Whether a head of `own_device` may adopt `next` only with a witness. `map` is its own, or null.
+  [[nodiscard]] bool needs_witness(DeviceId own_device, const ShardMap* map,
+                                   const ShardMap& next) const;
+  // Whether two witnesses, of which this device may be one, have `next` or have read the value with
+  // `store_digest`.
+  [[nodiscard]] bool has_witnesses(const RackView& view, const ShardMap& map, const ShardMap& next,
+                                   std::uint64_t store_digest) const;
+  // Returns whether this device may propose a successor of `map`, which it has adopted.
+  [[nodiscard]] bool update_witnesses(const RackView& view, const ShardMap& map);
+  bool propose_map(const RackView& view, const ShardMap& map, ShardMap next);
   [[nodiscard]] bool is_poll_due(const RackView& view) const;
   // Returns the first map of an empty pool, which continues the lineage of `previous` if that is
   // not null.
@@ -138,6 +149,11 @@ class Controller {
   TimePoint next_poll_time_;
   // The store's value while that is outdated.
   std::optional<StoredValue> outdated_value_;
+  // The store's last value, while that lacks a witness.
+  std::optional<ShardMap> unconfirmed_map_;
+  // Those of the latest map that a quorum of them has adopted, or none. After a restore, the others
+  // would not wait for a device that only a later map makes a witness.
+  DeviceSet witnesses_;
   // Of the last call to the store.
   std::optional<ErrorCode> store_error_code_;
   // The last one that `may_create_first_pool` has logged.
@@ -147,6 +163,7 @@ class Controller {
   bool accepts_peer_maps_ = true;
   std::atomic<TimePoint> next_allocation_time_{};
   std::atomic<std::uint64_t> proposal_base_version_{0};
+  std::atomic<std::uint64_t> proposed_version_{0};
   std::atomic<std::uint64_t> store_digest_{0};
 };
 

@@ -27,7 +27,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     heartbeat_count, answered_heartbeats, poll_count, unreached_period_count, is_isolated,
     proposal_base_version, store_digest, generation, has_etcd_member, is_etcd_member_current,
     etcd_voter_ids, lineage, lost_replicas, peer_process_ids, store_key_number, disk_state,
-    disk_problem, attached_poll_count, is_etcd_disk_full, etcd_failure_count, retired_device_count)
+    disk_problem, attached_poll_count, is_etcd_disk_full, etcd_failure_count, retired_device_count,
+    proposed_version)
 
 namespace {
 

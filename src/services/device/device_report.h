@@ -79,6 +79,8 @@ struct DeviceReport {
   // The version that the latest announced proposal replaces. It is read after the heartbeats, and
   // before `map_version`.
   std::uint64_t proposal_base_version = 0;
+  // The highest version that this process has sent to the store.
+  std::uint64_t proposed_version = 0;
 
   // Of the key and value that the last call to etcd returned, or 0 if it failed. Every call is a
   // write.

@@ -12,6 +12,7 @@
 #include "services/device/etcd_program.h"
 #include "services/device/failure_detector.h"
 #include "services/device/redundancy_check.h"
+#include "services/device/witnesses.h"
 
 namespace rackpool::device {
 namespace {
@@ -120,6 +121,16 @@ bool can_survivors_store_maps(const ControlResponses& responses, const ShardMap&
   return list_voting_devices(responses, map).size() >= kMinReplicatedDeviceCount;
 }
 
+// An operator's etcd takes no proposal unless all witnesses but one reach it.
+bool do_witnesses_reach_store(const ControlResponses& responses, const ShardMap& map) {
+  const DeviceSet witnesses = select_witnesses(map);
+  for (std::uint32_t id = 0; id < map.device_count; ++id) {
+    const std::optional<ControlResponse>& response = responses[id];
+    if (witnesses[id] && !(response && response->report.store_digest != 0)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 bool is_device_responding(const std::string& address,
@@ -184,7 +195,8 @@ std::optional<DeviceSetStatus> query_devices(const PoolLocation& location, Durat
                         (!voter_ids || (!voter_ids->empty() && !voter_ids->contains(id)));
   }
   status.is_redundant = status.has_two_copies && can_survivors_store_maps(responses, *status.map) &&
-                        (!voter_ids || is_etcd_redundant(*voter_ids, responses, *status.map));
+                        (voter_ids ? is_etcd_redundant(*voter_ids, responses, *status.map)
+                                   : do_witnesses_reach_store(responses, *status.map));
   status.is_settled = (addresses.size() < kMinReplicatedDeviceCount ? status.is_available
                                                                     : status.has_two_copies) &&
                       is_etcd_complete(responses, *status.map) &&

@@ -152,27 +152,6 @@ bool may_exclude_member(const ReplicaChain& before, const ReplicaChain& after) {
   return after.term != before.term && !has_only_gained_member;
 }
 
-// A peer reports a digest after its adoption. If it waits too, each adopts on the other's digest.
-bool needs_second_reader(const RackView& view, const ShardMap& map, const ShardMap& stored_map,
-                         std::uint64_t store_digest) {
-  if (!view.get_own_report().has_adopted_map ||
-      map.geometry.pool_id != stored_map.geometry.pool_id ||
-      RACKPOOL_MUTANT(adopt_without_second_reader) ||
-      std::ranges::any_of(view.reports, [&](const std::optional<DeviceReport>& report) {
-        return report && report->device != view.own_device && report->store_digest == store_digest;
-      })) {
-    return false;
-  }
-  for (std::uint32_t index = 0; index < map.get_shard_count(); ++index) {
-    const ReplicaChain& chain = stored_map.get_chain(ShardId{index});
-    if (chain.head.exists() && chain.head.device == view.own_device &&
-        may_exclude_member(map.get_chain(ShardId{index}), chain)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 std::string describe_map(const DeviceReport& report) {
   return concatenate("the map of pool ", std::hex, report.pool_id, ", branch ",
                      report.get_map_position().get_branches().back().id);

@@ -30,12 +30,6 @@ namespace rackpool::device {
 // Whether `after` has a new term that may lack a complete member of `before`.
 [[nodiscard]] bool may_exclude_member(const ReplicaChain& before, const ReplicaChain& after);
 
-// Whether this device must not adopt `stored_map` yet: one of its heads may then continue without a
-// member that it has in `map`, and no peer has read the value with `store_digest`. If the store
-// were restored, only such a peer would keep the others from continuing with that member.
-[[nodiscard]] bool needs_second_reader(const RackView& view, const ShardMap& map,
-                                       const ShardMap& stored_map, std::uint64_t store_digest);
-
 // For example "the map of pool 1f3a, branch 77c0".
 [[nodiscard]] std::string describe_map(const DeviceReport& report);
 

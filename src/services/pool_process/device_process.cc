@@ -402,7 +402,7 @@ class RunningDevice final : public DeviceProcess {
     while (peer_map_condition_.wait(lock, stop, [this] { return peer_map_.has_value(); })) {
       const ShardMap map = get_checked(std::exchange(peer_map_, std::nullopt));
       lock.unlock();
-      controller_->handle_peer_map(map);
+      controller_->handle_peer_map(identity_.device, map);
       lock.lock();
     }
   }
