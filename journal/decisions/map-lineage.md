@@ -46,6 +46,6 @@ forget their maps, and the new pool has no lineage. `devices-0.3.0.tar.xz` has t
 
 ## Limits
 
-- If an operator's etcd is restored while all devices that know the newest map are silent, the others can continue from the older map. [At least two know it](../bugs/restored-etcd-beside-a-silent-device.md) before it excludes a member.
+- With an operator's etcd, [no map changes while two devices are silent](../bugs/restored-etcd-beside-a-silent-device.md), since a restore may have hidden their newer one.
 - A fork of a device that holds every shard, made while all others are stopped, is a valid successor.
 - A device with current replicas that is more than 32 seedings behind needs `down`. Each seeding needs every device that is not drained, so only a restored machine can be.
