@@ -15,8 +15,8 @@ target_link_libraries(
   PUBLIC rackpool_device_status rackpool_hosts rackpool_registry_names fmt::fmt-header-only nlohmann_json::nlohmann_json)
 target_include_directories(rackpool_control SYSTEM PRIVATE ${TOMLPLUSPLUS_INCLUDE_DIRECTORY})
 
-add_executable(rackpool-node control_server.cc device_list.cc disk_reserve.cc image_handlers.cc
-                             image_services.cc main.cc http_server.cc metric_sources.cc metrics.cc
+add_executable(rackpool-node control_server.cc disk_reserve.cc image_handlers.cc image_services.cc
+                             main.cc http_server.cc metric_sources.cc metrics.cc
                              gateway_metrics.cc record_migration.cc tenant_metrics.cc value_handlers.cc)
 target_link_libraries(rackpool-node PRIVATE rackpool_control rackpool_image rackpool_mount
                                             rackpool_container rackpool_gateway rackpool_snapshotter

@@ -26,7 +26,6 @@
 #include "core/node/node_ids.h"
 #include "core/page_cache/pool_properties.h"
 #include "services/daemon/client.h"
-#include "services/daemon/device_list.h"
 #include "services/daemon/disk_reserve.h"
 #include "services/daemon/gateway_metrics.h"
 #include "services/daemon/host_record.h"
@@ -36,6 +35,7 @@
 #include "services/daemon/pool_status.h"
 #include "services/daemon/tenant_metrics.h"
 #include "services/daemon/value_handlers.h"
+#include "services/device/device_list.h"
 #include "services/hosts/host_supervisor.h"
 #include "services/mount/fuse/keeper.h"
 #include "services/snapshotter/server.h"
@@ -395,7 +395,10 @@ class Daemon {
   std::optional<Metrics> metrics_;
   std::unique_ptr<HttpServer> http_server_;
   HandlerTable handlers_;
-  std::jthread device_list_writer_ = start_device_list_writer(node_, location_);
+  std::jthread device_list_writer_ =
+      device::start_device_list_writer(node_, location_, [](const Error& error) {
+        spdlog::error("cannot record the pool's devices: {}", error.message);
+      });
 };
 
 NodeClaim load_claim(const RackLayout& rack, NodeId node_id) {

@@ -5,10 +5,10 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(device_curl REQUIRED IMPORTED_TARGET GLOBAL libcurl)
 
-add_library(rackpool_device_status STATIC device_changes.cc device_report.cc device_snapshot.cc
-                                          device_status.cc etcd_program.cc failure_detector.cc
-                                          lineage_check.cc lock_extensions.cc map_file.cc
-                                          move_planner.cc redundancy_check.cc replica_files.cc
+add_library(rackpool_device_status STATIC device_changes.cc device_list.cc device_report.cc
+                                          device_snapshot.cc device_status.cc etcd_program.cc
+                                          failure_detector.cc lineage_check.cc lock_extensions.cc
+                                          map_file.cc move_planner.cc redundancy_check.cc replica_files.cc
                                           replica_header.cc saved_map.cc witnesses.cc)
 target_link_libraries(rackpool_device_status PUBLIC rackpool_support nlohmann_json::nlohmann_json
                       PRIVATE OpenSSL::SSL)

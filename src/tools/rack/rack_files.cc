@@ -9,9 +9,9 @@
 #include <fstream>
 
 #include "core/base/errors.h"
+#include "core/base/rack_directory.h"
 #include "core/node/access.h"
 #include "core/pool/attached_nodes.h"
-#include "core/pool/open_fabric.h"
 #include "core/pool/stored_pool.h"
 #include "services/mount/layers/process_mounts.h"
 #include "services/snapshotter/state_files.h"
