@@ -6,7 +6,6 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 ## Leads
 
 **Several devices**
-- Erased drained devices that start while no other device reaches them still create a second pool, which nodes that list only them join. The same should follow if the first devices fail in turn and are replaced together.
 - An excluded device that misses over 32 partial seedings may need `down`. So may one that stops just after storing a map that no peer saw, once the others have seeded without it.
 - A drained machine that is reused without `down` in a smaller rack hangs it.
 - A conversion while an operator's etcd with an earlier pool's map is down may delete the kept pool.
@@ -58,7 +57,7 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 ## Known issues that can be fixed
 
 A second reader found a fix possible for [V2](torn-file-splits-atomic-publishes.md), by a new pool format. A fix of [V3](successor-forgets-written-lines.md) with a new pool format was only
-designed, and so were those for the rest of [D5](restored-etcd-beside-a-silent-device.md) and for the nodes of [D8](retired-devices-started-first.md). One attempt at F7 was fenced in 5 of 5 runs.
+designed. One attempt at F7 was fenced in 5 of 5 runs.
 
 ## Tests that check less than before
 
@@ -118,7 +117,6 @@ designed, and so were those for the rest of [D5](restored-etcd-beside-a-silent-d
 - A fenced node and a restarted device still wait for their page tables. At a start, each node's protector appears to look up every page of the image.
 - The records of crashed holders of extended locks accumulate until the next pool's creation. A Helm rollback to 0.3.0 ignores the link to a node's directory.
 - The holder accepts a copy that is under 100 ms old if the overwrite, the writer's end and the logout all precede its next poll.
-- D8: a second reader accepts the argument for private etcd members only. An operator's etcd keeps evidence of the earlier pool, and nothing shows that the second pool must keep serving.
 
 **Tests that check less than before, or less than their row did**
 
@@ -130,5 +128,5 @@ designed, and so were those for the rest of [D5](restored-etcd-beside-a-silent-d
 | `torture` and the simulator | They call `insert_pages`, while some callers still use `insert_page` |
 | The tests of D6 and J32 | The first runs the unit's command without systemd, and the second supplies late misses directly |
 
-**Not verified:** 1,000 nodes; a failover or drain at 48 GiB; located reads in the simulator's random workload; the rule for an operator's restored etcd in Spin. Most new unit tests of
+**Not verified:** 1,000 nodes; a failover or drain at 48 GiB; located reads in the simulator's random workload. Most new unit tests of
 batches, predictions and overloaded devices were not seen to fail without their change. The spin cutoff, the lease's early connection and the delay of map polls have no test.
