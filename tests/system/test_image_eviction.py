@@ -42,8 +42,6 @@ def start_reader(path):
     return subprocess.Popen(["cat", path], stdout=subprocess.DEVNULL)
 
 
-# A refetch that takes over 1 s is repeated for each repository, which is the known issue I7.
-@pytest.mark.exclusive
 def test_evicted_layer_of_several_repositories_is_refetched_once(make_rack, registry):
     rack, image = make_rack(3, "64MiB", None), build_image([{"data": generate_bytes(16 * MIB)}])
     with SlowProxy(registry.port, 50 * MIB) as proxy:
@@ -53,6 +51,32 @@ def test_evicted_layer_of_several_repositories_is_refetched_once(make_rack, regi
         readers = [start_reader(root / "data") for root in roots]
         assert [reader.wait() for reader in readers] == [0, 0, 0]
     assert registry.count_blob_bytes() < 1.5 * image.layer_bytes
+
+
+def test_slow_registry_sends_an_evicted_layer_once_for_its_repositories(make_rack, registry):
+    rack, image = make_rack(2, "64MiB", None), build_image([{"data": generate_bytes(12 * MIB)}])
+    with SlowProxy(registry.port, 500 * MIB) as proxy:
+        roots = mount_evicted_image(rack, [registry.push_image(name, image).replace(
+            registry.host, proxy.host) for name in ("a", "b")])
+        registry.reset_counters()
+        proxy.bytes_per_second = 3 * MIB
+        readers = [start_reader(root / "data") for root in roots]
+        assert [reader.wait() for reader in readers] == [0, 0]
+    assert registry.count_blob_bytes() < 1.3 * image.layer_bytes
+
+
+def test_spilled_frame_is_served_to_a_reader_of_another_registry(make_rack, registry):
+    rack, data = make_rack(2, "32MiB", None), generate_bytes(40 * MIB)
+    image = build_image([build_layer({"data": data}, "zstd")])
+    reference = registry.push_image("app", image)
+    with SlowProxy(registry.port, 500 * MIB) as proxy:
+        roots = mount_evicted_image(rack, [reference, reference.replace(registry.host, proxy.host)])
+        proxy.requests.clear()
+        with open(roots[0] / "data", "rb") as file:
+            os.pread(file.fileno(), 1, 40 * MIB - 1)
+        with open(roots[1] / "data", "rb") as file:
+            assert file.read(4 * MIB) == data[:4 * MIB]
+        assert not proxy.list_request_times("/blobs/")
 
 
 @pytest.mark.deadline
@@ -75,7 +99,6 @@ def test_refetch_does_not_wait_for_another_tenants_registry(make_rack, registry,
 
 @pytest.mark.deadline
 def test_refetch_of_large_frame_does_not_wait_for_another_tenants_registry(make_rack, registry):
-    # A span uses the blob's lock only if it is at most a quarter of the pool.
     rack, data = make_rack(2, "512MiB", None), generate_bytes(6 * MIB)
     layer = build_layer({"data": data, "padding": b"x" * (110 * MIB)}, "zstd")
     reference = registry.push_image("app", build_image([layer]))
@@ -160,8 +183,6 @@ def test_load_does_not_evict_its_pooled_base_layer(make_rack, registry, command,
     assert registry.count_blob_bytes([base_layer.digest]) == base_layer.size
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="A node serves a spilled span only to readers of the same repository.")
 def test_frame_larger_than_the_pool_is_refetched_once_for_all_repositories(make_rack, registry):
     rack = make_rack(2, "32MiB", None)
     image = build_image([build_layer({"data": generate_bytes(40 * MIB)}, "zstd")])

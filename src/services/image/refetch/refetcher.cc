@@ -90,6 +90,7 @@ Result<bool> Refetcher::advance_read(Read& read) {
   // As many further sources are asked as have been late, so that thousands take only seconds.
   std::size_t late_count = 0;
   std::size_t on_time_count = 0;
+  bool has_failure = false;
   for (const std::string& tenant : request.list_tenants()) {
     for (const LayerSource& origin :
          list_layer_sources(context_.catalog, tenant, request.diff_id)) {
@@ -98,6 +99,7 @@ Result<bool> Refetcher::advance_read(Read& read) {
       if (!prepared) continue;
       Candidate& candidate = *prepared;
       candidate.is_fallback = late_count != 0;
+      candidate.follows_failure = has_failure;
       if (candidate.fetcher &&
           candidate.fetcher->read_local_page(request.page_index, request.offset, request.output)) {
         return true;
@@ -106,6 +108,7 @@ Result<bool> Refetcher::advance_read(Read& read) {
       const FetchState state = advance_candidate(read, candidate, error);
       if (state == FetchState::on_time && ++on_time_count >= late_count) return false;
       if (state == FetchState::failing || state == FetchState::slow) ++late_count;
+      has_failure |= state == FetchState::failing;
       if (state >= best_state) {
         std::tie(best_state, best_error, best_source) = std::tie(state, error, candidate.source);
       }
@@ -291,7 +294,9 @@ void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index
   fetch.due_time = clock_.get_time() + kStallInterval + (size >> 20) * kDurationPerMebibyte;
   fetch.progress_time = clock_.get_time();
   fetch.is_retry = !candidate.source->failures.empty();
-  // No other repository waits for a degraded source, and no read waits twice for a late one.
+  // No other repository waits for a failing source, and no other registry for a slow one. No read
+  // waits twice for such a source.
+  fetch.uses_registry_lock = !fetch.is_retry && !candidate.follows_failure;
   fetch.uses_blob_lock = !candidate.source->is_degraded && !candidate.is_fallback;
   fetch.ticket = std::move(ticket);
   threads_.push_back(std::async(std::launch::async, [this, candidate, page_index, &fetch] {
@@ -336,7 +341,6 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
     fetch.due_time += wait_duration;
     fetch.progress_time = clock_.get_time();
   };
-  const std::string blob_name = fetch.uses_blob_lock ? origin.layer->blob.digest.to_string() : "";
   // Serving can last for as long as the image runs, so it does not count as a fetch.
   bool is_serving = false;
   const auto begin_serving = [&] {
@@ -350,14 +354,16 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
   const auto fetch_page = [&](registry::EndpointSelection& selection) {
     const Status result = candidate.fetcher->fetch_page(
         {.source_name = origin.get_name(),
-         .blob_name = blob_name,
+         .blob_name = origin.layer->blob.digest.to_string(),
+         .registry = fetch.uses_registry_lock ? origin.record->reference.repository.registry : "",
+         .uses_blob_lock = fetch.uses_blob_lock,
          .tenant = origin.record->tenant,
          .fetch_range = std::bind_front(fetch_range, &selection),
          .page_index = page_index,
          .on_page = record_and_deliver,
          .on_wait = record_progress,
          .on_holder_progress = [&] { fetch.record_bytes(clock_.get_time()); },
-         .on_blob_lock_wait = extend_due_time,
+         .on_shared_lock_wait = extend_due_time,
          .on_serve = begin_serving,
          .stop_token = stop_token});
     // Once serving has begun, `fetch` no longer exists, so the call must not be repeated.

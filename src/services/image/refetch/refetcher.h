@@ -72,6 +72,7 @@ class Refetcher {
     TimePoint due_time;
     std::atomic<TimePoint> progress_time;
     bool is_retry = false;
+    bool uses_registry_lock = false;
     bool uses_blob_lock = false;
     RequestAdmission::Ticket ticket;
     std::atomic<bool> has_bytes{false};
@@ -130,6 +131,8 @@ class Refetcher {
     std::size_t span_index = kWholeBlob;
     // Whether an earlier source of the read is failing or slow.
     bool is_fallback = false;
+    // Whether one is failing.
+    bool follows_failure = false;
   };
   // Of a read's candidates, the one with the greatest state decides whether it waits.
   enum class FetchState { refused, failing, slow, on_time };

@@ -27,15 +27,42 @@ constexpr Duration kMinRequestPollInterval = 200us;
 constexpr Duration kMaxRequestPollInterval = 10ms;
 // A waiter downloads the span itself once its requests have been lost for this long.
 constexpr Duration kLostRequestTimeout = 500ms;
-// Limits the wait for another repository's fetch of a span of any size.
-constexpr Duration kBlobLockTimeout = 1s;
+// The wait for a shared lock ends after this long without a report of its holder. Another
+// registry thus has to deliver 4 MiB/s. The waiter's own registry would be no faster for it, so
+// that limit only excludes a stall.
+constexpr Duration kSharedLockTimeout = 1s;
+constexpr std::uint64_t kBlobLockReportBytes = 4 << 20;
+constexpr std::uint64_t kRegistryLockReportBytes = 256 << 10;
 
 // One batch of lookups covers all request pages of a span.
 std::string make_request_name(const std::string& span_name, std::uint32_t page_index) {
   return span_name + "/" + std::to_string(page_index % page_cache::kMaxPageBatchSize);
 }
 
+// That page tells the waiters of a shared lock that its silent holder has the whole span.
+std::string make_serving_name(const std::string& span_name) { return span_name + "/serving"; }
+
 }  // namespace
+
+struct SpanFetcher::Fetch {
+  struct HeldLock {
+    std::function<void()> report_progress;
+    std::uint64_t report_bytes = 0;
+    std::uint64_t reported_bytes = 0;
+  };
+
+  [[nodiscard]] bool has_shared_lock() const { return held_locks.size() > 1; }
+
+  const Request& request;
+  const std::size_t span_index;
+  // Of the span in its repository, and in all repositories.
+  const std::string name;
+  const std::string shared_name;
+  const bool is_large;
+  const bool should_insert;
+  // The repository's lock is the first.
+  std::vector<HeldLock> held_locks{};
+};
 
 // Tables and the containers' writable layers need the rest of the file system more. A tmpfs is
 // memory, so there the node's spill files take only a quarter of the space that other files leave.
@@ -65,7 +92,6 @@ Status SpanFetcher::fetch_page(const Request& request) {
   if (!reader_.find_span(request.page_index)) {
     return make_error(ErrorCode::corrupt, "the layer table has a page without a location");
   }
-  const PageRecord& record = get_pages()[request.page_index];
   const std::size_t span_index = get_checked(reader_.find_span(request.page_index));
   const std::string name = make_name("span", {request.source_name, std::to_string(span_index)});
   const std::uint64_t span_bytes = reader_.get_span_bytes(span_index);
@@ -73,14 +99,15 @@ Status SpanFetcher::fetch_page(const Request& request) {
       span_bytes > kLargeSpanIntervalCount * context_.options.checkpoint_interval_bytes;
   const std::uint64_t capacity_bytes = context_.pool.get_properties().capacity_bytes;
   const bool should_insert = !is_large || span_bytes <= capacity_bytes / kPoolShareDivisor;
+  const std::string shared_name =
+      make_name("blob-span", {request.blob_name, std::to_string(span_index)});
+  std::vector<SharedLock> shared_locks;
+  if (!request.registry.empty()) {
+    shared_locks.push_back(
+        {make_name("registry-span", {request.registry, shared_name}), kRegistryLockReportBytes});
+    if (request.uses_blob_lock) shared_locks.push_back({shared_name, kBlobLockReportBytes});
+  }
 
-  std::vector<std::byte> page(record.size);
-  const auto read_page = [&]() -> Result<bool> {
-    RACKPOOL_ASSIGN(is_present, context_.pool.probe_page(make_content_key(record.digest), 0, page));
-    if (!is_present && !read_local_page(request.page_index, 0, page)) return false;
-    request.on_page(record.digest, page);
-    return true;
-  };
   // A request is lost if it is gone although the page is absent. While the holder reports progress,
   // its download has not reached the page. Otherwise the pool drops the request or the answer.
   const std::string request_name = make_request_name(name, request.page_index);
@@ -101,35 +128,16 @@ Status SpanFetcher::fetch_page(const Request& request) {
       has_timed_out = now - first_loss_time >= kLostRequestTimeout;
       if (has_timed_out) return make_error(ErrorCode::timeout);
     }
-    RACKPOOL_TRY(context_.pool.insert_page(make_shared_key(request_name),
-                                           std::as_bytes(std::span(&request.page_index, 1))));
-    return {};
+    return insert_request(name, request.page_index);
   };
-  bool is_spilled = false;
-  const auto download = [&](const std::function<void()>& report_progress) -> Status {
-    TimePoint poll_time;
-    const auto report_and_answer = [&]() -> Status {
-      report_progress();
-      if (!is_large || Clock::now() - poll_time < kMaxRequestPollInterval) return {};
-      RACKPOOL_TRY(answer_requests(name));
-      poll_time = Clock::now();
-      return {};
-    };
-    return download_span(request, span_index, should_insert, report_and_answer)
-        .map([&](bool has_spilled) { is_spilled = has_spilled; });
-  };
-  const auto load_span = [&](const std::function<void()>& report_progress) -> Status {
-    RACKPOOL_TRY(
-        should_insert && !request.blob_name.empty()
-            ? run_under_blob_lock(request, span_index, read_page, download, report_progress)
-            : download(report_progress));
-    if (!is_large || !is_spilled) return {};
-    request.on_serve();
-    return serve_span(name, request.stop_token);
+  const auto load_span = [&](const std::function<void()>& report_progress) {
+    Fetch fetch{request, span_index, name, shared_name, is_large, should_insert};
+    fetch.held_locks.push_back({report_progress});
+    return run_under_shared_locks(fetch, shared_locks);
   };
   Status status =
       context_.pool.run_single_flight({.name = name,
-                                       .is_loaded = read_page,
+                                       .is_loaded = [&] { return deliver_page(request); },
                                        .load = load_span,
                                        .stall_timeout = context_.options.stall_timeout,
                                        .stop_token = request.stop_token,
@@ -137,62 +145,106 @@ Status SpanFetcher::fetch_page(const Request& request) {
                                        .has_partial_results = true,
                                        .on_holder_progress = request.on_holder_progress});
   if (!has_timed_out) return status;
-  RACKPOOL_ASSIGN(is_loaded, read_page());
+  RACKPOOL_ASSIGN(is_loaded, deliver_page(request));
   if (is_loaded) return {};
-  return download_span(request, span_index, should_insert, [] { return Status{}; }).map([](bool) {
-  });
+  return download_span(request, span_index, should_insert, [](std::uint64_t) { return Status{}; })
+      .map([](bool) {});
 }
 
-// The wait covers the whole span, even after `read_page` has delivered the page. With a timeout for
-// each page, a slow repository would limit every other to one page a second.
-Status SpanFetcher::run_under_blob_lock(const Request& request, std::size_t span_index,
-                                        const std::function<Result<bool>()>& read_page,
-                                        const Download& download,
-                                        const std::function<void()>& report_progress) {
-  const TimePoint start_time = Clock::now();
-  TimePoint poll_time = start_time;
+Result<bool> SpanFetcher::deliver_page(const Request& request) {
+  const PageRecord& record = get_pages()[request.page_index];
+  std::vector<std::byte> page(record.size);
+  RACKPOOL_ASSIGN(is_present, context_.pool.probe_page(make_content_key(record.digest), 0, page));
+  if (!is_present && !read_local_page(request.page_index, 0, page)) return false;
+  request.on_page(record.digest, page);
+  return true;
+}
+
+// The page alone does not end the wait: with a timeout for each page, a slow repository would limit
+// every other to one page a second. The wait for a large span ends once its holder is known to be
+// fast or to be serving, because the next page needs another request.
+Status SpanFetcher::run_under_shared_locks(Fetch& fetch, std::span<const SharedLock> locks) {
+  if (locks.empty()) return download_and_serve(fetch);
+  const Request& request = fetch.request;
+  TimePoint poll_time = Clock::now();
+  TimePoint report_time = poll_time;
+  bool has_report = false;
   bool has_page = false;
   bool has_timed_out = false;
-  const auto poll_page = [&]() -> Status {
-    return has_page ? Status{} : read_page().map([&](bool is_present) { has_page = is_present; });
+  const auto is_wait_over = [&]() -> Result<bool> {
+    if (!has_page) RACKPOOL_TRY(deliver_page(request).map([&](bool found) { has_page = found; }));
+    if (!has_page || !fetch.is_large) return false;
+    if (has_report) return true;
+    return context_.pool.probe_page(make_shared_key(make_serving_name(fetch.shared_name)), 0, {});
   };
-  const auto check_timeout = [&](Duration /*stall_duration*/) -> Status {
+  const auto request_page = [&](Duration /*stall_duration*/) -> Status {
     const TimePoint now = Clock::now();
-    request.on_blob_lock_wait(now - std::exchange(poll_time, now));
-    report_progress();
-    has_timed_out = now - start_time >= kBlobLockTimeout;
-    return has_timed_out ? make_error(ErrorCode::timeout) : poll_page();
+    request.on_shared_lock_wait(now - std::exchange(poll_time, now));
+    for (const Fetch::HeldLock& lock : fetch.held_locks) lock.report_progress();
+    has_timed_out = now - report_time >= kSharedLockTimeout;
+    if (has_timed_out) return make_error(ErrorCode::timeout);
+    if (has_page || !fetch.is_large) return {};
+    return insert_request(fetch.shared_name, request.page_index);
   };
-  const auto download_if_absent = [&](const std::function<void()>& report_blob_progress) -> Status {
-    RACKPOOL_TRY(poll_page());
+  const auto record_report = [&] {
+    has_report = true;
+    report_time = Clock::now();
+  };
+  const auto load_if_absent = [&](const std::function<void()>& report_progress) -> Status {
     if (has_page) return {};
-    return download([&] {
-      report_progress();
-      report_blob_progress();
-    });
+    fetch.held_locks.push_back({report_progress, locks.front().report_bytes});
+    return run_under_shared_locks(fetch, locks.subspan(1));
   };
-  const Status status = context_.pool.run_single_flight(
-      {.name = make_name("blob-span", {request.blob_name, std::to_string(span_index)}),
-       .is_loaded = [] { return false; },
-       .load = download_if_absent,
-       .stall_timeout = context_.options.stall_timeout,
-       .stop_token = request.stop_token,
-       .on_wait = check_timeout,
-       .has_partial_results = true});
-  return has_timed_out ? download(report_progress) : status;
+  const Status status =
+      context_.pool.run_single_flight({.name = locks.front().name,
+                                       .is_loaded = is_wait_over,
+                                       .load = load_if_absent,
+                                       .stall_timeout = context_.options.stall_timeout,
+                                       .stop_token = request.stop_token,
+                                       .on_wait = request_page,
+                                       .has_partial_results = true,
+                                       .on_holder_progress = record_report});
+  return has_timed_out ? download_and_serve(fetch) : status;
+}
+
+Status SpanFetcher::download_and_serve(Fetch& fetch) {
+  // A node that died while it served has left that page.
+  if (fetch.is_large && fetch.has_shared_lock())
+    RACKPOOL_TRY(context_.pool.erase_page(make_shared_key(make_serving_name(fetch.shared_name))));
+  TimePoint poll_time;
+  const auto report_and_answer = [&](std::uint64_t total_bytes) -> Status {
+    for (Fetch::HeldLock& lock : fetch.held_locks) {
+      if (total_bytes - lock.reported_bytes < lock.report_bytes) continue;
+      lock.reported_bytes = total_bytes;
+      lock.report_progress();
+    }
+    if (!fetch.is_large || Clock::now() - poll_time < kMaxRequestPollInterval) return {};
+    RACKPOOL_TRY(answer_all_requests(fetch));
+    poll_time = Clock::now();
+    return {};
+  };
+  RACKPOOL_ASSIGN(is_spilled, download_span(fetch.request, fetch.span_index, fetch.should_insert,
+                                            report_and_answer));
+  if (!fetch.is_large || !is_spilled) return {};
+  fetch.request.on_serve();
+  return serve_span(fetch);
 }
 
 Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span_index,
                                         bool should_insert,
-                                        const std::function<Status()>& on_progress) {
+                                        const std::function<Status(std::uint64_t)>& on_progress) {
   std::unique_lock lock(mutex_);
   const auto fetch_time = fetch_times_[span_index];
   lock.unlock();
   const bool is_repeated = fetch_time && Clock::now() - *fetch_time < kSpillTimeout;
   bool is_spilling = !should_insert || is_repeated;
+  std::uint64_t blob_bytes = 0;
+  std::uint64_t page_bytes = 0;
   const auto fetch_range = [&](registry::ByteRange range, const registry::BlobSink& sink) {
-    return request.fetch_range(
-        range, [&](Bytes bytes) { return on_progress().and_then([&] { return sink(bytes); }); });
+    return request.fetch_range(range, [&](Bytes bytes) {
+      blob_bytes += bytes.size();
+      return on_progress(std::max(blob_bytes, page_bytes)).and_then([&] { return sink(bytes); });
+    });
   };
   const auto keep_refused_pages = [this](std::span<const PageWrite> writes,
                                          std::span<const std::uint64_t> page_indexes) {
@@ -216,6 +268,8 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
     // The pool may accept a page and then drop it for a later one, as in the previous fetch.
     if (is_repeated && !is_spilling) page_buffer_.add_page(digest, page);
     request.on_page(digest, page);
+    page_bytes += page.size();
+    RACKPOOL_TRY(on_progress(std::max(blob_bytes, page_bytes)));
     if (should_insert || !is_spilling || page_index == request.page_index)
       return batcher.add_page(make_content_key(digest).name, page, page_index);
     is_insert_pending_[page_index] = true;
@@ -230,6 +284,12 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
   lock.lock();
   fetch_times_[span_index] = Clock::now();
   return is_spilling;
+}
+
+Status SpanFetcher::insert_request(const std::string& span_name, std::uint32_t page_index) {
+  const std::string name = make_request_name(span_name, page_index);
+  return context_.pool.insert_page(make_shared_key(name), std::as_bytes(std::span(&page_index, 1)))
+      .map([](bool) {});
 }
 
 Result<bool> SpanFetcher::answer_requests(const std::string& span_name) {
@@ -258,14 +318,25 @@ Result<bool> SpanFetcher::answer_requests(const std::string& span_name) {
   return has_answered;
 }
 
-Status SpanFetcher::serve_span(const std::string& span_name, const std::stop_token& stop_token) {
+Result<bool> SpanFetcher::answer_all_requests(const Fetch& fetch) {
+  RACKPOOL_ASSIGN(has_answered, answer_requests(fetch.name));
+  if (!fetch.has_shared_lock()) return has_answered;
+  RACKPOOL_ASSIGN(has_answered_others, answer_requests(fetch.shared_name));
+  return has_answered || has_answered_others;
+}
+
+Status SpanFetcher::serve_span(const Fetch& fetch) {
+  const std::stop_token& stop_token = fetch.request.stop_token;
+  const std::string serving_name = make_serving_name(fetch.shared_name);
   TimePoint answer_time = Clock::now();
   // Only the end of this call lets any node download a lost page again.
   const std::uint64_t lost_page_count = lost_page_count_;
   while (!stop_token.stop_requested() && lost_page_count_ == lost_page_count &&
          Clock::now() - answer_time < kSpillTimeout) {
-    RACKPOOL_ASSIGN(has_answered, answer_requests(span_name));
+    RACKPOOL_ASSIGN(has_answered, answer_all_requests(fetch));
     if (has_answered) answer_time = Clock::now();
+    if (has_answered && fetch.has_shared_lock())
+      RACKPOOL_TRY(context_.pool.insert_page(make_shared_key(serving_name), to_bytes("1")));
     sleep_unless_stopped(std::clamp<Duration>((Clock::now() - answer_time) / 8,
                                               kMinRequestPollInterval, kMaxRequestPollInterval),
                          stop_token);

@@ -1,14 +1,15 @@
 // Fetching the spans of one blob again, once in the rack.
 //
-// A fetch takes the span's load lock for its repository, and then the one for its blob. It waits
-// for the second only up to a timeout, because the holder depends on another repository.
+// A fetch takes the span's load lock for its repository, and then the shared locks: those for its
+// registry and for its blob. The holder of a shared lock depends on another repository, so a waiter
+// downloads the span itself once that holder has been too slow for a second.
 //
 // A span normally goes into the pool. If the pool cannot keep it, every read would fetch it again,
 // so the node also writes pages to a spill file: those that the pool refuses, those of a span that
 // it fetches twice in a short time, and those of a span that is too large for the pool, such as a
 // whole zstd frame. Without disk space, the first two kinds go to the node's PageBuffer.
 //
-// The node that has spilled a large span keeps its load lock, and serves it to the rack. A waiter
+// The node that has spilled a large span keeps its load locks, and serves it to the rack. A waiter
 // stores the index of the page that it needs in a request page, and the holder copies that page
 // from the spill file into the pool. Serving reports no progress, so a waiter can tell it from a
 // download. If the pool is too full for requests or answers, the waiter downloads the span itself.
@@ -46,8 +47,12 @@ class SpanFetcher {
   struct Request {
     // Names the blob in its repository.
     std::string source_name;
-    // Names the blob in all repositories. If empty, the fetch does not use the blob's lock.
+    // Names the blob in all repositories.
     std::string blob_name;
+    // If empty, the fetch takes no shared lock.
+    std::string registry;
+    // Whether it also takes the lock that all registries share.
+    bool uses_blob_lock = false;
     // Is charged for the memory of a download.
     std::string tenant;
     RangeSource fetch_range;
@@ -59,7 +64,7 @@ class SpanFetcher {
     // As in page_cache::SingleFlight.
     std::function<void()> on_holder_progress;
     // Called while another repository's fetch is awaited, with the time since the previous call.
-    std::function<void(Duration wait_duration)> on_blob_lock_wait;
+    std::function<void(Duration wait_duration)> on_shared_lock_wait;
     // Called when the download has ended and the call goes on to serve the span. No other function
     // of the request is called afterwards.
     std::function<void()> on_serve;
@@ -75,21 +80,30 @@ class SpanFetcher {
                                      MutableBytes output);
 
  private:
-  // Runs `download`, unless another repository's fetch of the span ends in time and `read_page`
-  // then succeeds. Both `download` and the wait report progress through `report_progress`.
-  using Download = std::function<Status(const std::function<void()>& report_progress)>;
-  [[nodiscard]] Status run_under_blob_lock(const Request& request, std::size_t span_index,
-                                           const std::function<Result<bool>()>& read_page,
-                                           const Download& download,
-                                           const std::function<void()>& report_progress);
+  // The state of one call of `fetch_page`.
+  struct Fetch;
+  // Names a lock whose holder reports progress once for each `report_bytes` of the span.
+  struct SharedLock {
+    std::string name;
+    std::uint64_t report_bytes = 0;
+  };
+
+  // Returns whether the page is at hand, and then passes it to Request::on_page.
+  [[nodiscard]] Result<bool> deliver_page(const Request& request);
+  // Takes `locks` in order and calls `download_and_serve`, unless a holder supplies the page.
+  [[nodiscard]] Status run_under_shared_locks(Fetch& fetch, std::span<const SharedLock> locks);
+  [[nodiscard]] Status download_and_serve(Fetch& fetch);
   // Returns whether the spill file holds the whole span. Without `should_insert`, only the pages
-  // that are not spilled go into the pool.
+  // that are not spilled go into the pool. `on_progress` receives the bytes so far, of the blob or
+  // of the pages, whichever are more.
   [[nodiscard]] Result<bool> download_span(const Request& request, std::size_t span_index,
                                            bool should_insert,
-                                           const std::function<Status()>& on_progress);
-  // Returns whether it has answered a request.
+                                           const std::function<Status(std::uint64_t)>& on_progress);
+  [[nodiscard]] Status insert_request(const std::string& span_name, std::uint32_t page_index);
+  // Both return whether they have answered a request.
   [[nodiscard]] Result<bool> answer_requests(const std::string& span_name);
-  [[nodiscard]] Status serve_span(const std::string& span_name, const std::stop_token& stop_token);
+  [[nodiscard]] Result<bool> answer_all_requests(const Fetch& fetch);
+  [[nodiscard]] Status serve_span(const Fetch& fetch);
   // Returns whether the spill file holds the page.
   [[nodiscard]] bool spill_page(std::uint32_t page_index, Bytes page);
   // Returns no bytes unless the spill file holds the page.
