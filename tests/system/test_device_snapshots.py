@@ -1,6 +1,7 @@
 """A successful stop of several devices leaves snapshots that the next start accepts."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -9,7 +10,8 @@ import time
 import pytest
 
 import test_missing_pool
-from rack_driver import EXIT_CORRUPT, EXIT_OTHER, RACKPOOL, needs_root
+from device_fixtures import inject_device_fault, wait_for_repair
+from rack_driver import EXIT_CORRUPT, EXIT_OTHER, RACKPOOL, Rack, needs_root, wait_until
 from stored_files import copy_file
 from test_kept_pool import keep_pool, list_session_pids, log_out, needs_strace, run_as_root
 
@@ -76,6 +78,68 @@ def test_down_stops_no_device_with_deleted_files_on_a_full_disk(unprivileged_rac
     run_in_machine('mount -o remount,size=2g "$0"')
     keep_pool(rack)
     assert_restarts(rack, pool_size="640MiB")
+
+
+def test_restart_keeps_the_values_after_a_logout(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    remove_files_of_running_devices(machine)
+    rack.run_command("fault", "restart", "--pool")
+    assert wait_until(lambda: rack.run_command("get", "key", check=False).stdout, 60) == b"saved"
+
+
+def test_failed_device_is_repaired_after_a_logout(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack, devices=4)
+    wait_for_repair(rack, 4)
+    remove_files_of_running_devices(machine)
+    inject_device_fault(rack, "kill", 1)
+    wait_for_repair(rack, 3)
+    keep_pool(rack)
+    log_out(machine)
+    assert_restarts(rack, devices=4)
+
+
+def copy_rack(rack, *program):
+    copy = Rack(rack.directory.with_name("copy"), *program)
+    subprocess.run(["cp", "-a", rack.directory, copy.directory], check=True)
+    return copy
+
+
+def test_down_in_a_copy_of_the_rack_directory_leaves_the_original(unprivileged_rack):
+    rack, machine = unprivileged_rack
+    save_value(rack)
+    keep_pool(rack)
+    copy = copy_rack(rack, machine.program)
+    assert_restarts(rack)
+    copy.run_command("down", reap_timeout=0)
+    copy.assert_removed()
+    assert rack.get_value("key") == b"saved"
+    keep_pool(rack)
+    assert_restarts(rack)
+
+
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_snapshots_outlast_a_start_of_a_copy_of_the_rack_directory(create_rack, has_rebooted):
+    rack = create_rack()
+    rack.run_command("up", **OPTIONS)
+    rack.put_value("key", b"saved")
+    keep_pool(rack)
+    if has_rebooted:
+        subprocess.run(["umount", rack.directory / "device-memory.tmpfs"], check=True)
+    copy = copy_rack(rack)
+    try:
+        assert_restarts(copy)
+        copy.put_value("key", b"of the copy")
+    finally:
+        copy.run_command("down", reap_timeout=0)
+    refusal_count = 0
+    while (result := rack.run_command("up", **OPTIONS, check=False)).returncode != 0:
+        assert "has started from a copy of it" in result.stderr
+        os.unlink(re.search(r'and delete "(.+?)"', result.stderr)[1])
+        refusal_count += 1
+    assert refusal_count > 0
+    assert rack.get_value("key") == b"saved"
 
 
 def test_user_loads_the_snapshots_that_root_has_saved(unprivileged_rack):

@@ -129,8 +129,8 @@ Status write_snapshot(const std::vector<OpenReplica>& replicas, const ShardMap& 
   return remove_replica_directory(directory).and_then([&] { return status; });
 }
 
-// Returns nullopt if `directory` has no snapshot, or one that this machine has already consumed.
-Result<std::optional<std::uint64_t>> find_unused_snapshot_id(const fs::path& directory) {
+// Returns nullopt if `directory` has no snapshot.
+Result<std::optional<GenerationRecord>> load_snapshot_record(const fs::path& directory) {
   RACKPOOL_ASSIGN(map, read_map(directory));
   if (!map) return std::nullopt;
   const Result<std::string> text = daemon::read_file(directory / kSnapshotIdName);
@@ -138,21 +138,46 @@ Result<std::optional<std::uint64_t>> find_unused_snapshot_id(const fs::path& dir
   const Result<std::uint64_t> id = parse_integer<std::uint64_t>(text.value_or(""));
   if (!id) return std::nullopt;
   RACKPOOL_ASSIGN(user_id, read_directory_user(directory));
-  RACKPOOL_ASSIGN(record, load_generation_record(user_id, *id));
-  if (record.generation == GenerationRecord::kRetiredGeneration) return std::nullopt;
-  return *id;
+  return load_generation_record(user_id, *id);
+}
+
+bool is_unused(const std::optional<GenerationRecord>& record) {
+  return record && record->generation != GenerationRecord::kRetiredGeneration;
+}
+
+// A snapshot that this rack directory has used is an older state of its own memory. One that a copy
+// of the directory has used may be all that remains of the pool.
+Status check_not_used_by_copy(const std::optional<GenerationRecord>& record,
+                              const fs::path& memory_directory,
+                              const fs::path& snapshot_directory) {
+  if (std::error_code error; !record || is_unused(record) ||
+                             record->pool_path == memory_directory ||
+                             fs::equivalent(record->pool_path, memory_directory, error)) {
+    return {};
+  }
+  RACKPOOL_ASSIGN(user_id, read_directory_user(snapshot_directory));
+  return make_error(
+      ErrorCode::corrupt,
+      concatenate("the snapshot ", snapshot_directory, " is stale: the rack in ",
+                  record->pool_path.parent_path().parent_path(),
+                  " has started from a copy of it. To use it without that rack's later writes, run "
+                  "'rackpool down' there, and delete ",
+                  get_generation_directory(user_id) / std::to_string(record->instance_id),
+                  ". To discard it, run 'rackpool down' here"));
 }
 
 }  // namespace
 
 Result<bool> has_unused_snapshot(const fs::path& snapshot_directory) {
-  RACKPOOL_ASSIGN(snapshot_id, find_unused_snapshot_id(snapshot_directory));
-  return snapshot_id.has_value();
+  return load_snapshot_record(snapshot_directory).map(is_unused);
 }
 
 Status save_snapshot(const fs::path& memory_directory, const fs::path& snapshot_directory) {
-  RACKPOOL_ASSIGN(is_saved, has_unused_snapshot(snapshot_directory));
-  if (is_saved) {
+  RACKPOOL_ASSIGN(record, load_snapshot_record(snapshot_directory));
+  // No device has run since that snapshot, and the copy may have made this memory stale.
+  const bool is_used_by_copy = has_error(
+      check_not_used_by_copy(record, memory_directory, snapshot_directory), ErrorCode::corrupt);
+  if (is_unused(record) || is_used_by_copy) {
     // Its writer may have been killed before these two steps.
     RACKPOOL_TRY(sync_file(snapshot_directory));
     return sync_file(snapshot_directory.parent_path());
@@ -171,14 +196,15 @@ Status consume_snapshot(const fs::path& memory_directory, const fs::path& snapsh
   RACKPOOL_TRY(daemon::create_private_directory(memory_directory));
   RACKPOOL_ASSIGN(map, read_map(snapshot_directory));
   if (!map) return remove_replica_directory(snapshot_directory);
-  RACKPOOL_ASSIGN(snapshot_id, find_unused_snapshot_id(snapshot_directory));
+  RACKPOOL_ASSIGN(snapshot_record, load_snapshot_record(snapshot_directory));
+  RACKPOOL_TRY(check_not_used_by_copy(snapshot_record, memory_directory, snapshot_directory));
   RACKPOOL_ASSIGN(replicas, open_replicas(snapshot_directory));
   RACKPOOL_ASSIGN(memory_map, read_map(memory_directory));
   if (!memory_map) {
     RACKPOOL_TRY(copy_replicas(replicas, memory_directory, ::geteuid()));
     RACKPOOL_TRY(write_owned_map(memory_directory, *map, ::geteuid()));
   }
-  if (snapshot_id) {
+  if (is_unused(snapshot_record)) {
     for (const OpenReplica& replica : replicas) {
       const auto record = open_session_record(replica.file);
       if (!has_error(record, ErrorCode::corrupt)) RACKPOOL_TRY(record);
@@ -186,7 +212,7 @@ Status consume_snapshot(const fs::path& memory_directory, const fs::path& snapsh
     RACKPOOL_ASSIGN(user_id, read_directory_user(snapshot_directory));
     remove_obsolete_records(user_id);
     RACKPOOL_TRY(store_generation_record(user_id,
-                                         {.instance_id = *snapshot_id,
+                                         {.instance_id = snapshot_record->instance_id,
                                           .generation = GenerationRecord::kRetiredGeneration,
                                           .token_bound = read_clock_token(),
                                           .pool_path = memory_directory},

@@ -28,7 +28,8 @@ struct OpenReplica {
                                    const std::filesystem::path& snapshot_directory);
 
 // Fills a `memory_directory` without a map from the snapshot, if there is one. Then it durably
-// retires and deletes the snapshot, which the next change would outdate.
+// retires and deletes the snapshot, which the next change would outdate. It fails with `corrupt`,
+// and changes nothing, if a copy of the rack directory has used the snapshot.
 [[nodiscard]] Status consume_snapshot(const std::filesystem::path& memory_directory,
                                       const std::filesystem::path& snapshot_directory);
 

@@ -341,6 +341,10 @@ Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
     const std::stop_token& stop) const {
   const fs::path path = get_path(shard, replica);
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  // A logout has deleted the directory. The new replica then has no name either, and
+  // `open_process_replicas` finds it by the last component of this one.
+  if (!file && errno == ENOENT)
+    file = FileDescriptor(::memfd_create(("/" / path.filename()).c_str(), MFD_CLOEXEC));
   const ReplicaHeader header{.pool_id = map.geometry.pool_id,
                              .shard = to_integer(shard),
                              .instance_id = to_integer(replica)};

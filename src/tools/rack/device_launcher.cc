@@ -420,6 +420,7 @@ Status restart_devices(const RackLayout& rack, std::span<const std::uint32_t> de
   }
   Result<FileDescriptor> lock = lock_rack(rack);
   RACKPOOL_TRY(lock);
+  RACKPOOL_TRY(stop_devices_with_deleted_memory(rack, detached_ids));
   RACKPOOL_TRY(kill_process_trees(list_layouts(rack, detached_ids)));
   // A reboot has deleted the directory.
   RACKPOOL_TRY(provide_device_memory(rack, 0));

@@ -26,6 +26,8 @@ using daemon::RackLayout;
 
 // The link `device-memory` is made first and removed last, so its target records what to clean up.
 constexpr const char* kMountPointName = "device-memory.tmpfs";
+// In a directory in /dev/shm: a link to the rack directory that uses it.
+constexpr const char* kRackLinkName = "rack";
 
 fs::path read_memory_link(const RackLayout& rack) {
   std::error_code error;
@@ -43,6 +45,23 @@ Status create_memory_link(const RackLayout& rack, const fs::path& target) {
   return make_system_error(concatenate("cannot create ", rack.get_device_memory_link()));
 }
 
+// A copy of a rack directory has the original's link. A rack directory that was moved keeps its
+// memory, since none remains at the recorded path.
+bool is_memory_of_another_rack(const RackLayout& rack) {
+  const RackLayout owner{rack.get_device_memory_link() / kRackLinkName};
+  std::error_code error;
+  return fs::equivalent(owner.get_device_memory_link(), rack.get_device_memory_link(), error) &&
+         !fs::equivalent(owner.directory, rack.directory, error);
+}
+
+Status record_memory_owner(const RackLayout& rack) {
+  if (read_memory_link(rack).is_relative()) return {};
+  const fs::path link = rack.get_device_memory_link() / kRackLinkName;
+  ::unlink(link.c_str());
+  if (::symlink(fs::absolute(rack.directory).c_str(), link.c_str()) == 0) return {};
+  return make_system_error(concatenate("cannot create ", link));
+}
+
 // Any user can take a name in /dev/shm after a reboot has deleted it.
 bool is_memory_present(const RackLayout& rack) {
   struct stat status = {};
@@ -50,7 +69,9 @@ bool is_memory_present(const RackLayout& rack) {
   const fs::path target = read_memory_link(rack);
   return has_memory_link(rack) && ::lstat((rack.directory / target).c_str(), &status) == 0 &&
          ::stat(rack.directory.c_str(), &parent) == 0 && S_ISDIR(status.st_mode) &&
-         (target.is_relative() ? status.st_dev != parent.st_dev : status.st_uid == parent.st_uid);
+         (target.is_relative()
+              ? status.st_dev != parent.st_dev
+              : status.st_uid == parent.st_uid && !is_memory_of_another_rack(rack));
 }
 
 // A replica uses only some stripes of its file, so huge pages would waste memory.
@@ -96,8 +117,9 @@ std::optional<device::SavedPool> find_device_pool(const RackLayout& rack) {
 }
 
 Status provide_device_memory(const RackLayout& rack, std::uint64_t required_bytes) {
-  if (is_memory_present(rack)) return {};
+  if (is_memory_present(rack)) return record_memory_owner(rack);
   RACKPOOL_TRY(create_memory_directory(rack));
+  RACKPOOL_TRY(record_memory_owner(rack));
   return check_free_memory(rack.get_device_memory(0), required_bytes);
 }
 
@@ -126,10 +148,11 @@ Status save_device_snapshots(const RackLayout& rack) {
   return {};
 }
 
-Status stop_devices_with_deleted_memory(const RackLayout& rack) {
+Status stop_devices_with_deleted_memory(const RackLayout& rack,
+                                        std::span<const std::uint32_t> device_ids) {
   std::vector<std::pair<std::uint32_t, Process>> devices;
   std::uint64_t required_bytes = 0;
-  for (const std::uint32_t id : list_local_devices(rack)) {
+  for (const std::uint32_t id : device_ids) {
     if (device::ReplicaFiles(rack.get_device_memory(id)).load_map()) continue;
     const std::optional<pid_t> pid = find_process_id(rack.get_device(id));
     RACKPOOL_ASSIGN(process, Process::find_lock_holder(rack.get_device(id)));
@@ -196,7 +219,10 @@ Status remove_memory_directory(const RackLayout& rack) {
     if (!retired_maps.contains(id)) ::unlink(rack.get_device_map_file(id).c_str());
   }
   if (!has_memory_link(rack)) return {};
-  if (is_memory_present(rack)) device::remove_local_access_files(rack.directory);
+  if (is_memory_present(rack)) {
+    device::remove_local_access_files(rack.directory);
+    ::unlink((rack.get_device_memory_link() / kRackLinkName).c_str());
+  }
   const fs::path directory = rack.directory / read_memory_link(rack);
   ::umount2(directory.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
   ::rmdir(directory.c_str());

@@ -19,9 +19,10 @@ namespace rackpool::rack {
 // Returns the allocated bytes of all devices, which may run.
 [[nodiscard]] std::uint64_t count_device_memory_bytes(const daemon::RackLayout& rack);
 [[nodiscard]] Status save_device_snapshots(const daemon::RackLayout& rack);
-// Lets each running device whose files a logout has deleted save its snapshot and exit. If the disk
-// lacks the space, it fails and stops none.
-[[nodiscard]] Status stop_devices_with_deleted_memory(const daemon::RackLayout& rack);
+// Lets each running one of `device_ids` whose files a logout has deleted save its snapshot and
+// exit. If the disk lacks the space, it fails and stops none.
+[[nodiscard]] Status stop_devices_with_deleted_memory(const daemon::RackLayout& rack,
+                                                      std::span<const std::uint32_t> device_ids);
 [[nodiscard]] Status erase_device_memory(const daemon::RackLayout& rack, std::uint32_t device_id);
 // Precedes the deletion of a pool that has served, whose lock extensions the next one would ignore.
 void wait_for_device_locks(const daemon::RackLayout& rack);

@@ -230,7 +230,8 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   for (const NodeId node_id : pinning_ids) release_unmounted_pins(rack, node_id);
   RACKPOOL_TRY(stop_pool_process());
   wait_for_executor(rack.get_pool_process());
-  if (options.keeps_pool) RACKPOOL_TRY(stop_devices_with_deleted_memory(rack));
+  if (options.keeps_pool)
+    RACKPOOL_TRY(stop_devices_with_deleted_memory(rack, list_local_devices(rack)));
   // A device's memory is complete at every instant.
   RACKPOOL_TRY(kill_process_trees(devices));
   std::ranges::move(device_processes, std::back_inserter(processes));

@@ -38,10 +38,7 @@ struct StoredRecord {
 };
 
 Result<RecordDirectory> open_directory(uid_t user_id, bool should_create) {
-  const char* parent = secure_getenv("RACKPOOL_STATE_DIRECTORY");
-  if (parent == nullptr || *parent == '\0') parent = user_id == 0 ? "/var/lib" : "/var/tmp";
-  return RecordDirectory::open(fs::path(parent) / concatenate("rackpool-generations-", user_id),
-                               user_id, should_create);
+  return RecordDirectory::open(get_generation_directory(user_id), user_id, should_create);
 }
 
 Result<GenerationRecord> read_record(const RecordDirectory& directory, std::uint64_t instance_id) {
@@ -89,6 +86,12 @@ Status write_record(uid_t user_id, const GenerationRecord& record, bool is_durab
 }
 
 }  // namespace
+
+fs::path get_generation_directory(uid_t user_id) {
+  const char* parent = secure_getenv("RACKPOOL_STATE_DIRECTORY");
+  if (parent == nullptr || *parent == '\0') parent = user_id == 0 ? "/var/lib" : "/var/tmp";
+  return fs::path(parent) / concatenate("rackpool-generations-", user_id);
+}
 
 Result<GenerationRecord> load_generation_record(uid_t user_id, std::uint64_t instance_id) {
   Result<GenerationRecord> record =

@@ -31,6 +31,7 @@ struct GenerationRecord {
   std::uint64_t pool_id = 0;
 };
 
+[[nodiscard]] std::filesystem::path get_generation_directory(uid_t user_id);
 // Returns a generation and a bound of 0 if the record is missing or damaged.
 [[nodiscard]] Result<GenerationRecord> load_generation_record(uid_t user_id,
                                                               std::uint64_t instance_id);
