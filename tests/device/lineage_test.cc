@@ -281,14 +281,14 @@ TEST_F(LineageTest, RollingUpgradeKeepsTheKeyOfThePreviousRelease) {
   RackView view = get_view(*rack.processes[0]);
   get_checked(view.reports[0]).has_adopted_map = false;
   EXPECT_TRUE(has_store_key(view));
-  EXPECT_EQ(select_store_key_number(view), 0);
+  EXPECT_EQ(select_store_key_number(view, rack.memories[0].map.get()), 0);
   for (std::optional<DeviceReport>& report : view.reports)
     get_checked(report).has_adopted_map = false;
   EXPECT_FALSE(has_store_key(view));
-  EXPECT_NE(select_store_key_number(view), 0);
+  EXPECT_NE(select_store_key_number(view, rack.memories[0].map.get()), 0);
   get_checked(view.reports[1]).peer_process_ids.clear();
   EXPECT_TRUE(has_store_key(view));
-  EXPECT_EQ(select_store_key_number(view), 0);
+  EXPECT_EQ(select_store_key_number(view, rack.memories[0].map.get()), 0);
 }
 
 class SharedClusterTest : public testing::Test {
@@ -323,6 +323,20 @@ TEST_F(SharedClusterTest, BackupOfAnEarlierPoolReplacesNoPool) {
   rack.run_for(1s);
   wait_for_redundancy(rack);
   EXPECT_EQ(rack.get_stored_map().geometry.pool_id, pool_id);
+}
+
+TEST_F(SharedClusterTest, DevicesWithEveryCopyRestartBesideADeadDevice) {
+  for (std::uint32_t dead_id = 0; dead_id < 3; ++dead_id) {
+    rack.kill_device(dead_id);
+    rack.run_for(1s);
+    wait_for_redundancy(rack);
+    for (const std::uint32_t step : {1, 2}) rack.restart_device((dead_id + step) % 3);
+    rack.run_for(100ms);
+    ASSERT_NO_FATAL_FAILURE(wait_for_redundancy(rack));
+    rack.restart_device(dead_id);
+    rack.run_for(10s);
+    EXPECT_NE(count_members(rack.get_stored_map())[dead_id], 0);
+  }
 }
 
 TEST_F(SharedClusterTest, EmptyRetiredDevicesCreateNoSecondPool) {

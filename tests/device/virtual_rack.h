@@ -413,7 +413,8 @@ class VirtualRack {
         exchange_heartbeat(process, *processes[peer], is_drained);
       }
     }
-    if (store.shared_cluster) process.store_key_number = select_store_key_number(view);
+    if (store.shared_cluster)
+      process.store_key_number = select_store_key_number(view, process.get_map().get());
     while (process.controller.run_step(process.detector.get_view(process.make_report()))) {
     }
   }

@@ -3,17 +3,20 @@
 #include <algorithm>
 
 #include "core/base/runtime.h"
+#include "services/device/lineage_check.h"
+#include "services/device/map_planner.h"
 
 namespace rackpool::device {
 
-std::uint64_t select_store_key_number(const RackView& whole_view) {
+std::uint64_t select_store_key_number(const RackView& whole_view, const ShardMap* map) {
   const RackView view = whole_view.omit_drained_peers();
   std::uint64_t number = 0;
   for (const std::optional<DeviceReport>& report : view.reports) {
     if (report) number = std::max(number, report->store_key_number);
   }
-  const bool needs_new_key = number == 0 && !has_store_key(view) && view.has_all_reports() &&
-                             view.own_device == view.find_first_device() &&
+  const bool needs_new_key = number == 0 && !has_store_key(view) &&
+                             has_reports_for_seed(view, map) && !view.is_drained(view.own_device) &&
+                             select_newest_map(view) == view.own_device &&
                              view.is_identity_confirmed();
   return needs_new_key ? create_store_number(whole_view) : number;
 }

@@ -243,7 +243,7 @@ class RunningDevice final : public DeviceProcess {
     stop_if_duplicate(view);
     stop_if_second_pool(view);
     if (!supervisor_ && !is_discovering_pool(view))
-      store_key_number_.store(select_store_key_number(view));
+      store_key_number_.store(select_store_key_number(view, host_->get_map().get()));
     std::vector<std::string> addresses = list_addresses();
     for (std::uint32_t id = 0; id < addresses.size(); ++id) {
       if (view.is_drained(DeviceId{id})) addresses[id].clear();
