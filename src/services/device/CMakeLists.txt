@@ -13,9 +13,9 @@ add_library(rackpool_device_status STATIC device_changes.cc device_list.cc devic
 target_link_libraries(rackpool_device_status PUBLIC rackpool_support nlohmann_json::nlohmann_json
                       PRIVATE OpenSSL::SSL)
 
-add_library(rackpool_device STATIC controller.cc disk_monitor.cc etcd_client.cc etcd_map_store.cc
-                                   etcd_process.cc etcd_supervisor.cc map_planner.cc
-                                   replica_allocator.cc reset_counter.cc shard_host.cc
+add_library(rackpool_device STATIC address_table.cc controller.cc disk_monitor.cc etcd_client.cc
+                                   etcd_map_store.cc etcd_process.cc etcd_supervisor.cc
+                                   map_planner.cc replica_allocator.cc reset_counter.cc shard_host.cc
                                    store_key.cc)
 target_link_libraries(rackpool_device PUBLIC rackpool_device_status spdlog::spdlog
                       PRIVATE rackpool_registry_names PkgConfig::device_curl)

@@ -144,6 +144,17 @@ bool has_reports_for_seed(const RackView& view, const ShardMap* map) {
   });
 }
 
+bool has_all_own_members(const ShardMap& map, const DeviceReport& report) {
+  return std::ranges::all_of(map.chains, [&](const ReplicaChain& chain) {
+    return chain.is_lost ||
+           std::ranges::all_of(chain.list_members(), [&](const ChainMember& member) {
+             return member.device != report.device || !chain.is_complete_member(member.replica) ||
+                    report.find_replica(member.replica) != nullptr ||
+                    report.find_saved_replica(member.replica) != nullptr;
+           });
+  });
+}
+
 bool may_exclude_member(const ReplicaChain& before, const ReplicaChain& after) {
   const bool has_only_gained_member =
       after.term == before.term + 1 &&

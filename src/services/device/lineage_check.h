@@ -27,6 +27,10 @@ namespace rackpool::device {
 // created their pool only while that device was silent.
 [[nodiscard]] Status check_not_second_pool(const RackView& view);
 
+// Whether the device of `report` runs or has saved each complete member that `map` has on it. Only
+// then may it replace a silent process at another address, of whose replicas it proves nothing.
+[[nodiscard]] bool has_all_own_members(const ShardMap& map, const DeviceReport& report);
+
 // Whether `after` has a new term that may lack a complete member of `before`.
 [[nodiscard]] bool may_exclude_member(const ReplicaChain& before, const ReplicaChain& after);
 

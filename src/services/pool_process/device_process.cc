@@ -12,6 +12,7 @@
 #include "core/fabric/transport/tcp/control_client.h"
 #include "core/fabric/transport/tcp/credentials.h"
 #include "core/fabric/transport/tcp/endpoint.h"
+#include "services/device/address_table.h"
 #include "services/device/disk_monitor.h"
 #include "services/device/etcd_map_store.h"
 #include "services/device/lineage_check.h"
@@ -178,22 +179,9 @@ class RunningDevice final : public DeviceProcess {
     pthread_setname_np(threads.back().native_handle(), name);
   }
 
-  // The settings' addresses, then those that only the map has, and then those of `learn_address`.
   // Taken after a view, they have an entry for each of its devices.
   [[nodiscard]] std::vector<std::string> list_addresses() const {
-    const std::shared_ptr<const ShardMap> map = host_->get_map();
-    std::vector<std::string> addresses = map ? map->extend_addresses(addresses_) : addresses_;
-    const std::lock_guard lock(address_mutex_);
-    while (addresses.size() < learned_addresses_.size())
-      addresses.push_back(learned_addresses_[addresses.size()]);
-    return addresses;
-  }
-
-  // The caller holds `address_mutex_`.
-  void learn_address(std::size_t device, const std::string& address) {
-    if (device >= kMaxDeviceCount) return;
-    learned_addresses_.resize(std::max(learned_addresses_.size(), device + 1));
-    if (!address.empty()) learned_addresses_[device] = address;
+    return address_table_.list_addresses(host_->get_map().get());
   }
 
   // The devices of the settings may all have been drained and erased. They must then find the
@@ -264,7 +252,11 @@ class RunningDevice final : public DeviceProcess {
             return kHeartbeatInterval;
           if (std::exchange(address, addresses[to_integer(peer)]) != address || !client)
             client = std::make_unique<tcp::ControlClient>(address, settings_.credentials_directory);
-          const Status status = exchange_heartbeat(peer, *client);
+          Status status = exchange_heartbeat(peer, *client);
+          if (!status && !is_cut_.load()) {
+            if (Status refusal = follow_moved_peer(peer, address); !refusal)
+              status = std::move(refusal);
+          }
           std::string problem = status ? "responds" : status.error().message;
           if (problem != last_problem) {
             spdlog::log(
@@ -348,12 +340,46 @@ class RunningDevice final : public DeviceProcess {
       response.map = *map;
     if (request->pool_id == 0 && response.report.has_map()) response.addresses = list_addresses();
     if (const auto& sender = request->sender;
-        sender && sender->address_digest == identity_.address_digest &&
-        (!map || to_integer(sender->device) >= map->device_count)) {
-      const std::lock_guard lock(address_mutex_);
-      learn_address(to_integer(sender->device), sender->address);
+        sender && sender->address_digest == identity_.address_digest) {
+      address_table_.record_sender(*sender);
     }
     return encode_response(response);
+  }
+
+  Result<ControlResponse> call_peer(DeviceId peer, tcp::ControlClient& client,
+                                    const ControlRequest& request) const {
+    RACKPOOL_ASSIGN(
+        response,
+        client.call(encode_request(request), kHeartbeatTimeout).and_then(decode_response));
+    if (response.report.device == peer &&
+        response.report.address_digest == identity_.address_digest &&
+        has_all_entries(response.report)) {
+      return std::move(response);
+    }
+    return make_error(ErrorCode::invalid_argument,
+                      "ignored, because its --device or --pool-address contradicts this device's");
+  }
+
+  // `peer` does not respond at `address`. It stores a new one in the map only after a majority has
+  // reached it there. Fails if a process at another address claims its id, and is refused.
+  Status follow_moved_peer(DeviceId peer, const std::string& address) {
+    const std::optional<std::string> new_address = address_table_.take_sender_address(peer);
+    const std::shared_ptr<const ShardMap> map = host_->get_map();
+    if (!new_address || *new_address == address || !map || to_integer(peer) >= map->device_count ||
+        std::chrono::milliseconds(get_view().get_own_report().silence_ms.at(to_integer(peer))) <
+            kFailureTimeout) {
+      return {};
+    }
+    tcp::ControlClient client(*new_address, settings_.credentials_directory);
+    const Result<ControlResponse> response = call_peer(peer, client, {});
+    if (!response || !has_all_own_members(*map, response->report)) {
+      return make_error(
+          ErrorCode::unavailable,
+          concatenate("silent at ", address, ", and not accepted at ", *new_address, ": ",
+                      response ? "that process lacks its replicas" : response.error().message));
+    }
+    address_table_.move_device(*map, peer, *new_address);
+    return {};
   }
 
   Status exchange_heartbeat(DeviceId peer, tcp::ControlClient& client) {
@@ -365,27 +391,16 @@ class RunningDevice final : public DeviceProcess {
       request.sender = {identity_.device, identity_.address_digest,
                         addresses_[settings_.device_id]};
     const std::uint64_t heartbeat_number = detector_.begin_heartbeat();
-    RACKPOOL_ASSIGN(
-        response,
-        client.call(encode_request(request), kHeartbeatTimeout).and_then(decode_response));
-    if (response.report.device != peer ||
-        response.report.address_digest != identity_.address_digest ||
-        !has_all_entries(response.report)) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          "ignored, because its --device or --pool-address contradicts this device's");
-    }
+    RACKPOOL_ASSIGN(response, call_peer(peer, client, request));
     own_report = identity_;
     host_->add_to_report(own_report);
-    {
-      const std::lock_guard lock(address_mutex_);
-      const std::size_t device_count = response.report.device_states.size();
-      RACKPOOL_TRY(
-          detector_.record_response(heartbeat_number, std::move(response.report), own_report));
-      response.addresses.resize(device_count);
-      for (std::size_t device = 0; device < device_count; ++device)
-        learn_address(device, response.addresses[device]);
+    // First, because the report can add devices to the view.
+    if (check_compatible(own_report, response.report)) {
+      response.addresses.resize(response.report.device_states.size());
+      address_table_.learn_addresses(response.addresses);
     }
+    RACKPOOL_TRY(
+        detector_.record_response(heartbeat_number, std::move(response.report), own_report));
     if (!response.map || response.map->device_count <= settings_.device_id ||
         get_view().is_drained(peer))
       return {};
@@ -413,9 +428,7 @@ class RunningDevice final : public DeviceProcess {
   std::function<void(Error)> on_failure_;
   std::filesystem::path conflict_file_;
   const std::vector<std::string> addresses_;
-  mutable std::mutex address_mutex_;
-  // From heartbeats, for the devices that the map lacks, by device id. Unknown ones are empty.
-  std::vector<std::string> learned_addresses_;
+  AddressTable address_table_{addresses_};
   std::atomic<std::uint64_t> store_key_number_{0};
   TimePoint discovery_end_time_;
   // The fields of a report that never change.
