@@ -60,6 +60,13 @@ bool MapPlanner::should_abandon_copy(const ReplicaChain& chain) const {
          });
 }
 
+bool MapPlanner::should_take_only_copy(ShardId shard) const {
+  return map_.device_count < kMinReplicatedDeviceCount &&
+         map_.get_preferred_devices(shard)[0] == view_.own_device &&
+         map_.get_chain(shard).head.device != view_.own_device &&
+         view_.has_disk_state(view_.own_device, DiskState::healthy);
+}
+
 bool MapPlanner::can_take_replica(DeviceId device) const {
   const std::optional<DeviceReport>& report = view_.get_report(device);
   return is_live_[to_integer(device)] && report && report->has_space &&
@@ -117,7 +124,9 @@ ShardMap MapPlanner::apply_observations() const {
       std::ignore = next.finish_move(shard, chain.term);
     } else if (should_remove(chain.tail, chain.head) || should_abandon_copy(chain)) {
       std::ignore = next.remove_member(shard, chain.tail.replica);
-    } else if (chain.is_tail_complete && should_remove(chain.head, chain.tail)) {
+    } else if (chain.is_tail_complete &&
+               (should_remove(chain.head, chain.tail) ||
+                (should_take_only_copy(shard) && is_running(chain.tail)))) {
       std::ignore = next.remove_member(shard, chain.head.replica);
     } else if (should_remove(chain.joiner, chain.tail)) {
       std::ignore = next.remove_member(shard, chain.joiner.replica);
@@ -167,8 +176,11 @@ std::vector<ReplicaPlan> MapPlanner::plan_replicas(bool uses_any_device) const {
           member && member->device == view_.own_device) {
         plans.push_back({shard, ReplicaPlan::Role::restored_head, member->replica});
       }
-    } else if (map_.device_count >= kMinReplicatedDeviceCount && !chain.tail.exists() &&
-               is_running(chain.head)) {
+    } else if (chain.tail.exists() || !is_running(chain.head)) {
+      continue;
+    } else if (should_take_only_copy(shard)) {
+      plans.push_back({shard, ReplicaPlan::Role::tail});
+    } else if (map_.device_count >= kMinReplicatedDeviceCount) {
       const std::optional<DeviceId> device =
           select_tail_device(shard, member_counts, uses_any_device);
       if (device) ++member_counts[to_integer(*device)];

@@ -44,6 +44,9 @@ class MapPlanner {
   [[nodiscard]] bool should_remove(const ChainMember& member, const ChainMember& survivor) const;
   // Whether this device has the incomplete tail, and only other devices reach the head.
   [[nodiscard]] bool should_abandon_copy(const ReplicaChain& chain) const;
+  // Whether a pool without second copies should move `shard` to this device, as after a conversion.
+  // The device becomes its tail, and removes the head once the copy is complete.
+  [[nodiscard]] bool should_take_only_copy(ShardId shard) const;
   [[nodiscard]] bool can_take_replica(DeviceId device) const;
   [[nodiscard]] bool have_complete_members_ended(const ReplicaChain& chain) const;
   // Returns the complete member whose saved memory is the most recent.
