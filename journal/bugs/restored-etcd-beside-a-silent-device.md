@@ -39,12 +39,12 @@ And a head took its exclusion from a returning reader, after the others had stor
 | Option | Why not |
 |---|---|
 | A majority of readers, which was the earlier design | The others then continue beside a minority that has adopted a rival map, and follow it on its return if its version is higher |
-| Every map waits for a majority | Each survivor's proposal would wait for the previous one, an estimated 150 ms for each of up to nine |
+| Every map waits for a majority | Each survivor's proposal would wait for the previous one, an estimated 150 ms for each |
 | A branch for each exclusion | A device that misses 32 would need `down`, and a fork would strand the shard that both silent devices hold |
 | Detect the restore | A copy of the data directory keeps the cluster's id, and a revision shows it only to a device that has seen a later one |
 
-**Cost.** With an operator's etcd, no failover happens while two witnesses are silent or cut off from etcd; it resumes when one returns. Two silent devices usually share a shard, and then stopped the pool
-before. `is_redundant` is false while a witness is missing, so also while only two devices have replicas and another is dead but not drained. A head that loses etcd
+**Cost.** With an operator's etcd, no failover happens while two witnesses are silent or cut off from etcd; it resumes when one returns. Of up to five devices, any two share a shard, so the pool stopped before too.
+In a larger pool, two simultaneous failures without a common shard are a new outage, until one device or an empty replacement starts. `is_redundant` is false while a witness is missing, so also while only two devices have replicas and another is dead but not drained. A head that loses etcd
 before it has read its exclusion waits for etcd. Reports have one more optional field, and the map's version jumps.
 
 **Assumptions.** A restore takes longer than the 400 ms for which a report counts, and no proposal that was planned before it arrives after it. The first form of the test restored in no time, and lost 10 writes

@@ -49,6 +49,35 @@ std::vector<std::size_t> run_moves_with_redundancy(VirtualRack& rack) {
   return counts;
 }
 
+// As after a conversion. Either device may restart at any step of the moves.
+TEST(TwoDeviceTest, ShardsOfOneDeviceMoveToTheirPreferredDevices) {
+  spdlog::set_level(spdlog::level::off);
+  for (unsigned seed = 0; seed < 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    VirtualRack rack(2, seed);
+    ShardMap map = rack.processes[0]->create_map().value();
+    VirtualMemory memory;
+    for (std::uint32_t index = 0; index < map.get_shard_count(); ++index) {
+      const ReplicaId replica{kAllOnes - index};
+      ASSERT_TRUE(map.place_head(ShardId{index}, {DeviceId{seed % 2}, replica}));
+      memory.replicas[replica] = {ShardId{index}, std::make_shared<std::uint64_t>()};
+    }
+    memory.map = std::make_shared<const ShardMap>(map);
+    rack.replace_memory(seed % 2, memory);
+    rack.restart_device(seed % 2);
+    ASSERT_NE(rack.run_until([&] { return rack.is_available(); }), kNever);
+    rack.run_for(seed / 4 * VirtualRack::kStep * 2);
+    rack.restart_device(seed / 2 % 2);
+    rack.run_for(5s);
+    EXPECT_TRUE(rack.is_available());
+    map = rack.get_stored_map();
+    for (std::uint32_t index = 0; index < map.get_shard_count(); ++index) {
+      EXPECT_EQ(map.chains[index].head.device, DeviceId{index % 2}) << rack.describe_state();
+      EXPECT_FALSE(map.chains[index].tail.exists());
+    }
+  }
+}
+
 class MoveTest : public testing::Test {
  protected:
   void SetUp() override { wait_for_redundancy(rack); }

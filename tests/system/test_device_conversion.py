@@ -8,12 +8,16 @@ import pytest
 
 from container_fixtures import (  # noqa: F401
     compute_sha256, create_registry, generate_bytes, push_shell_image)
-from device_fixtures import assert_values, inject_device_fault, put_values, wait_for_repair
+from device_fixtures import (assert_values, get_status, inject_device_fault, put_values,
+                             wait_for_repair)
+from device_machines import create_machines, format_addresses  # noqa: F401
+from expected_failures import expect_promise, is_true_within
 from image_builder import Entry, build_layer
 from outage_faults import enter_network_namespace
 from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_USAGE, Rack,
                          needs_root, wait_until)
 from stored_files import Machine, take_token
+from test_device_lineage import ETCD_URL, run_etcd
 from test_migration import expect_converted_pool, extract_pool_file, link_pool_file  # noqa: F401
 
 pytestmark = pytest.mark.cores(2)
@@ -159,3 +163,67 @@ def test_pool_machine_becomes_one_of_several_devices(create_rack, tmp_path):
         inject_device_fault(pool_machine, "erase", 1)
         assert_values(rack, values)
         rack.run_command("down", reap_timeout=0)
+
+
+@needs_root
+def test_pool_that_is_converted_to_two_machines_uses_both(create_rack, tmp_path):
+    machines = [create_rack() for _ in range(2)]
+    machines[0].run_command("credentials", tmp_path / "credentials")
+    config = tmp_path / "rackpool.toml"
+    config.write_text('[pool]\nnodes = 2\nsize = "64MiB"\nthreads = 1\n'
+                      'credentials = "credentials"\n')
+    addresses = [f"127.0.0.{2 + device}:7470" for device in range(len(machines))]
+    with enter_network_namespace():
+        machines[0].run_command("pool", "--detach", config=config, listen=addresses[0])
+        machines[0].run_command("down", "--keep-pool", reap_timeout=0)
+        for device in reversed(range(len(machines))):
+            machines[device].run_command("pool", "--detach", device=device, config=config,
+                                         pool_address=",".join(addresses))
+        wait_until(lambda: get_status(machines[0])["devices"][0]["replica_count"] != 0)
+        has_share = is_true_within(
+            lambda: get_status(machines[0])["devices"][1]["replica_count"] != 0, timeout_s=8)
+        for machine in machines:
+            machine.run_command("down", reap_timeout=0)
+    expect_promise(has_share, "device 1 has no shard after 8 s")
+
+
+def keep_single_device_pool(machines):
+    """Leaves a stopped pool with `machines.values` on the machine of device 0."""
+    options = {**machines.options, "credentials": machines.credentials}
+    options.pop("etcd", None)
+    machines.racks[0].run_command("pool", "--detach", listen=format_addresses([0]), **options)
+    for node in range(2):
+        machines.client.run_command("node", "--detach", node=node, metrics_listen="off",
+                                    pool_address=format_addresses([0]),
+                                    credentials=machines.credentials)
+    machines.values = put_values(machines.client)
+    machines.client.run_command("down", reap_timeout=0)
+    stop_rack(machines.racks[0])
+
+
+@needs_root
+def test_shards_that_move_to_the_second_of_two_devices_keep_their_values(machines):
+    keep_single_device_pool(machines)
+    options = {"pool_address": format_addresses(range(2))}
+    for device in (1, 0):
+        machines.start_device(device, **options)
+    wait_until(lambda: [device["replica_count"] for device in
+                        get_status(machines.racks[0])["devices"]] == [3, 2], timeout_s=60)
+    for node in range(2):
+        machines.client.run_command("node", "--detach", node=node, metrics_listen="off",
+                                    credentials=machines.credentials, **options)
+    assert_values(machines.client, machines.values | put_values(machines.client, "later"))
+
+
+@needs_root
+def test_conversion_beside_a_stopped_etcd_with_an_earlier_pool_keeps_its_values(machines, tmp_path):
+    with run_etcd(tmp_path / "etcd"):
+        machines.start_pool(etcd=ETCD_URL)
+    machines.client.run_command("down", reap_timeout=0)
+    machines.stop_devices(0, 1, 2, keeps_pool=False)
+    keep_single_device_pool(machines)
+    for device in (2, 1, 0):
+        machines.start_device(device)
+    with run_etcd(tmp_path / "etcd"):
+        machines.start_nodes()
+        machines.assert_pool_is_whole()

@@ -2,37 +2,13 @@
 
 from contextlib import ExitStack, closing
 
-from device_fixtures import get_status, needs_library
+from device_fixtures import needs_library
 from expected_failures import expect_promise, is_true_within, mark_known_issue
-from outage_faults import enter_network_namespace
 from rack_application import Application
-from rack_driver import BUILD_DIRECTORY, needs_root, wait_until
+from rack_driver import BUILD_DIRECTORY
 from test_native_failover import DEPARTURES, HAS_LEFT_BIT, read_word
 
 LIBRARY = BUILD_DIRECTORY / "lib/librackpool.so"
-
-
-@needs_root
-@mark_known_issue("Only a shard with two copies can move, and two devices keep one.")
-def test_pool_that_is_converted_to_two_machines_uses_both(create_rack, tmp_path):
-    machines = [create_rack() for _ in range(2)]
-    machines[0].run_command("credentials", tmp_path / "credentials")
-    config = tmp_path / "rackpool.toml"
-    config.write_text('[pool]\nnodes = 2\nsize = "64MiB"\nthreads = 1\n'
-                      'credentials = "credentials"\n')
-    addresses = [f"127.0.0.{2 + device}:7470" for device in range(len(machines))]
-    with enter_network_namespace():
-        machines[0].run_command("pool", "--detach", config=config, listen=addresses[0])
-        machines[0].run_command("down", "--keep-pool", reap_timeout=0)
-        for device in reversed(range(len(machines))):
-            machines[device].run_command("pool", "--detach", device=device, config=config,
-                                         pool_address=",".join(addresses))
-        wait_until(lambda: get_status(machines[0])["devices"][0]["replica_count"] != 0)
-        has_share = is_true_within(
-            lambda: get_status(machines[0])["devices"][1]["replica_count"] != 0, timeout_s=8)
-        for machine in machines:
-            machine.run_command("down", reap_timeout=0)
-    expect_promise(has_share, "device 1 has no shard after 8 s")
 
 
 @needs_library
