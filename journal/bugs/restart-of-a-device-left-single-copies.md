@@ -15,4 +15,12 @@ move needs room for a whole shard, so the heads of three devices go from (2, 2, 
 A tail also needs its whole shard before its head releases any single-copy page, so a pool that is full of pages has no room either. `is_redundant` is false meanwhile.
 [The options](../decisions/device-memory.md#not-built) change the replication protocol, and none was attempted.
 
+**Three more designs, none built.** All avoid a new transition.
+
+| Design | Why not |
+|---|---|
+| After a restart of all, restore the former head if no device has room for a shard | It fits exactly, but loses the pages, which `down --keep-pool` promises to keep. It becomes a fix once a returning tail keeps its pages (S10) |
+| Restore both members without a copy if their positions are equal | A killed head can have changes beyond its recorded position |
+| A full device's tail removes its head, and frees memory as the new head | It drops a good copy before the memory of the next one is certain, and frees nothing in a shard of values |
+
 **Test.** `test_pool_becomes_redundant_after_a_restart_of_one_device`. `test_pool_full_of_pages_becomes_redundant_after_a_restart` is expected to fail.

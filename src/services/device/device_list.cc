@@ -1,5 +1,7 @@
 #include "services/device/device_list.h"
 
+#include <algorithm>
+
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "core/base/rack_directory.h"
@@ -25,9 +27,14 @@ std::shared_ptr<const ShardMap> get_shard_map(Node& node) {
 
 Status update_device_list(const std::filesystem::path& path, const ShardMap& map,
                           const std::vector<std::string>& listed_addresses) {
-  if (count_retired_devices(map) < listed_addresses.size()) return {};
+  const std::vector<std::string> addresses = map.extend_addresses(listed_addresses);
+  // A join refuses an empty address, which a device replaces in the map once it runs.
+  if (count_retired_devices(map) < listed_addresses.size() ||
+      std::ranges::count(addresses, "") != 0) {
+    return {};
+  }
   std::string text;
-  for (const std::string& address : map.extend_addresses(listed_addresses)) text += address + ",";
+  for (const std::string& address : addresses) text += address + ",";
   text.back() = '\n';
   if (daemon::read_file(path).value_or("") == text) return {};
   return replace_file(path, text, Durability::power_loss);
