@@ -8,12 +8,14 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 **Several devices**
 - An excluded device that misses over 32 partial seedings may need `down`. So may one that stops just after storing a map that no peer saw, once the others have seeded without it.
 - A drained machine that is reused without `down` in a smaller rack hangs it.
-- A conversion while an operator's etcd with an earlier pool's map is down may delete the kept pool.
+- Refuted: a conversion beside a stopped etcd with an earlier pool's map deletes nothing. Each start of all devices draws a new key, and no device adopts a map that does not descend from its own
+  (`test_conversion_beside_a_stopped_etcd_with_an_earlier_pool_keeps_its_values`).
+- Refuted from the code: `pool.etcd` that lists two clusters forks no map once all devices are upgraded. A seeding needs the same value at every device and begins a branch, after which no proposal matches the other cluster.
 - If the other copy's device dies within 2 s of a disk's failure, the shard waits for that disk.
 - If a replaced device's old IP address drops packets silently, an idle node's old connection can stall for 2 s.
 - A converted `file` pool keeps its tick of 4 ms over TCP, where a new pool has 16 ms, so it should renew four times as often.
 - Seen: `device add` once stalled on 0.3.0 with no move, for an unknown cause; 28 contended runs of the new code passed. On three overloaded cores, 175 calls in 11 minutes exceeded 500 ms in drains, and 7 exceeded 2 s in failovers (J26).
-- Not examined: `pool.etcd` that lists two clusters, the ignored `cluster_id`, the renamed flag of etcd 3.7, links that lose only large packets, and devices that starve their etcd members.
+- Not examined: the ignored `cluster_id`, the renamed flag of etcd 3.7, links that lose only large packets, and devices that starve their etcd members.
 
 **Stops, backups and resizes**
 - Several devices of a non-root user have no holder, so a logout after a kill of all of them loses the pool, as does a disk that fills during the stop that follows a logout.
