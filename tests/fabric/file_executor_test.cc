@@ -1,6 +1,5 @@
 // The executor of a `file` pool: its failures, its lifetime, and its effects on the application.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
 
@@ -13,6 +12,7 @@
 #include "fabric/contract_suite.h"
 #include "fabric/executor_processes.h"
 #include "fabric/temporary_pool.h"
+#include "fabric/written_lines_scenario.h"
 #include "support/wait_until.h"
 
 namespace rackpool {
@@ -34,6 +34,13 @@ class FileExecutorTest : public testing::Test {
       return process_ids.size() == 1;
     }));
     return process_ids.at(0);
+  }
+
+  void kill_executor() const {
+    const pid_t process_id = get_executor_id();
+    const FileDescriptor process = open_process(process_id);
+    kill(process_id, SIGKILL);
+    ASSERT_TRUE(wait_until_readable(process, kExitTimeout));
   }
 
   // Sends `signal_number` to `fault_count` successive executors, while three threads check the
@@ -82,7 +89,6 @@ TEST_F(FileExecutorTest, KillsLoseAndRepeatNoRequest) { check_requests_under_fau
 
 TEST_F(FileExecutorTest, PausesLoseAndRepeatNoRequest) { check_requests_under_faults(SIGSTOP, 6); }
 
-// A known issue: the last assertion is expected to fail.
 TEST_F(FileExecutorTest, SuccessorDeniesAnOverwriteOfAnUnsealedLine) {
   TestPort owner(*fabric_, runtime_, 0);
   TestPort reader(*fabric_, runtime_, 1);
@@ -95,7 +101,52 @@ TEST_F(FileExecutorTest, SuccessorDeniesAnOverwriteOfAnUnsealedLine) {
   kill(process_id, SIGKILL);
   ASSERT_TRUE(wait_until_readable(process, kExitTimeout));
   owner.write_through(offset, make_pattern(2, kLineBytes));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reader.load_word(offset), saved_word), "saved_word");
+  EXPECT_EQ(reader.load_word(offset), saved_word);
+}
+
+TEST_F(FileExecutorTest, SuccessorKnowsExactlyTheWrittenLines) {
+  check_written_lines_across_failovers(*fabric_, runtime_, [this] { kill_executor(); });
+}
+
+// Such an executor leaves the table unchanged when it frees a segment.
+TEST_F(FileExecutorTest, SuccessorIgnoresTheWrittenRangesAfterARoundOfAnEarlierRelease) {
+  TestPort owner(*fabric_, runtime_, 0);
+  const PoolOffset offset = geometry_.get_segment_offset(SegmentId{0});
+  ASSERT_TRUE(owner.change_permission(0, {}, {owner.get_incarnation(), true, 1}));
+  owner.write_through(offset, make_pattern(1, kLineBytes));
+  kill_executor();
+  // The header of a round without changes, as release 0.3.0 writes it.
+  const ring::MessageLine header =
+      ring::encode_message(std::array<std::uint64_t, 4>{1000, 0, 0, hash_bytes({})});
+  ASSERT_TRUE(PoolFile::open_unverified(pool_.get_path())
+                  .value()
+                  .write_bytes(ring::RingLayout(geometry_).log_header,
+                               std::as_bytes(std::span(&header, 1))));
+  owner.fetch_add(control_, 1);
+  kill_executor();
+  owner.write_through(offset, make_pattern(2, kLineBytes));
+  EXPECT_TRUE(owner.is_attached());
+}
+
+// A successor repeats the writes of a round that has no log.
+TEST_F(FileExecutorTest, KillsFenceNoWriterOfWriteOnceSegments) {
+  TestPort owner(*fabric_, runtime_, 0);
+  const Permission open{owner.get_incarnation(), true, 1};
+  const PoolOffset offset = geometry_.get_segment_offset(SegmentId{0});
+  std::atomic<std::uint64_t> use_count{0};
+  const std::jthread writer([&](const std::stop_token& stop_token) {
+    for (; !stop_token.stop_requested(); ++use_count) {
+      ASSERT_TRUE(owner.change_permission(0, {}, open));
+      for (const std::uint64_t index : {1, 3, 5, 0, 4, 2})
+        owner.write_through(offset + index * 2048, make_pattern(use_count, 2048));
+      ASSERT_TRUE(owner.change_permission(0, open, {}));
+    }
+  });
+  for (int count = 0; count < 30 && !HasFailure(); ++count) {
+    const std::uint64_t initial_count = use_count;
+    ASSERT_TRUE(wait_until([&] { return use_count > initial_count + 1 || HasFailure(); }));
+    kill_executor();
+  }
 }
 
 TEST_F(FileExecutorTest, IsReplacedAfterAFaultWhileItSleeps) {

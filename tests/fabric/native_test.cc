@@ -12,6 +12,7 @@
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
 #include "fabric/temporary_pool.h"
+#include "fabric/written_lines_scenario.h"
 #include "support/wait_until.h"
 
 namespace rackpool::native {
@@ -119,6 +120,20 @@ TEST_F(NativeTest, KilledPoolProcessLosesAndRepeatsNoOperation) {
   }
   threads.clear();
   EXPECT_EQ(port.load_word(control_), total_count);
+}
+
+TEST_F(NativeTest, SuccessorKnowsExactlyTheWrittenLines) {
+  auto server = start_server().value();
+  int failover_count = 0;
+  check_written_lines_across_failovers(*fabric_, runtime_, [&] {
+    // A crash, and then a clean stop with a move to another host.
+    const bool is_move = failover_count++ != 0;
+    if (is_move) {
+      EXPECT_TRUE(server->shut_down());
+    }
+    server.reset();
+    server = (is_move ? MailboxServer::start(make_other_host()) : start_server()).value();
+  });
 }
 
 TEST_F(NativeTest, SecondPoolProcessIsRefused) {

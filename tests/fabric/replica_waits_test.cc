@@ -1,4 +1,5 @@
-// What a replica answers while it copies its shard, and while it allocates or releases a segment.
+// What a replica answers while it copies its shard, while it allocates or releases a segment, and
+// after its promotion.
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -55,8 +56,11 @@ class ReplicaWaitsTest : public testing::Test, DeviceTransport, ResponseBuffer {
     if (const auto size = servers_[to_integer(device)].handle_request(record, {}, *this))
       servers_[to_integer(device) - 1].handle_peer_response(Bytes(response_).first(*size));
   }
-  void complete_tail() {
+  void deliver_all_records() {
     while (!records_.empty()) deliver_record();
+  }
+  void complete_tail() {
+    deliver_all_records();
     ASSERT_TRUE(map_.complete_tail(shard_, map_.get_chain(shard_).term));
     publish_map();
   }
@@ -139,6 +143,54 @@ TEST_F(ReplicaWaitsTest, PromotedTailReleasesFreeSegmentsBeforeItsRepair) {
   // It checks the record, and releases segment 0.
   servers_[1].handle_tick();
   EXPECT_EQ(call_count, 2);
+}
+
+class PromotedTailTest : public ReplicaWaitsTest {
+ protected:
+  // Returns whether a sole member has accepted the write.
+  bool write_line(const ChainMember& member, std::uint64_t index, int fill_value) {
+    return send_request(member, RequestType::write_lines,
+                        PoolRange{offset_ + index * kLineBytes, kLineBytes},
+                        std::vector(kLineBytes, static_cast<std::byte>(fill_value)));
+  }
+  void change_permission(const Permission& previous, const Permission& next) {
+    const WordOperation exchange{WordOperation::Kind::compare_exchange,
+                                 map_.geometry.get_permission_offset(SegmentId{0}), next.encode(),
+                                 previous.encode()};
+    send_request(kHead, RequestType::execute,
+                 ShardOperation{static_cast<std::uint64_t>(exchange.kind), exchange.offset,
+                                exchange.operand, exchange.expected, exchange.checksum});
+  }
+  // Line 1 is written only in an earlier use of the segment, and lines 0 and 2 in the current one.
+  void write_lines_at_head() {
+    const Permission open{kIssuer, true, 1};
+    change_permission({}, open);
+    write_line(kHead, 1, 1);
+    change_permission(open, {});
+    change_permission({}, open);
+    write_line(kHead, 0, 2);
+    write_line(kHead, 2, 2);
+  }
+  void check_promoted_tail() {
+    deliver_all_records();
+    ASSERT_TRUE(map_.remove_member(shard_, kHead.replica));
+    publish_map();
+    EXPECT_TRUE(write_line(kTail, 1, 3));
+    EXPECT_TRUE(write_line(kTail, 0, 2));
+    EXPECT_FALSE(write_line(kTail, 2, 3));
+  }
+};
+
+TEST_F(PromotedTailTest, DeniesAnOverwriteOfAReplicatedLine) {
+  complete_tail();
+  write_lines_at_head();
+  check_promoted_tail();
+}
+
+TEST_F(PromotedTailTest, DeniesAnOverwriteOfALineThatPrecedesTheEndOfItsCopy) {
+  write_lines_at_head();
+  complete_tail();
+  check_promoted_tail();
 }
 
 TEST(CopyWindowTest, MoveFillsALongRoundTripButNoQueue) {

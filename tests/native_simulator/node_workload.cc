@@ -1,5 +1,7 @@
 #include "native_simulator/node_workload.h"
 
+#include <set>
+
 #include "simulator/engine/simulated_pool.h"
 
 namespace rackpool::simulation {
@@ -129,11 +131,12 @@ class NodeThread {
     if (!permission_.is_writable) return;
     const PoolOffset line = geometry_.get_segment_offset(segment_) + permission_.sealed_bytes +
                             random_.draw_below(kSealBytes / kLineBytes) * kLineBytes;
+    if (permission_.is_write_once() && !written_lines_.insert(line).second) return;
     std::array<std::uint64_t, kWordsPerLine> words{};
     words.fill(slot_.published_word = random_.draw_bits());
     // Earlier contents fill the payload ring, and the load leaves an old copy in this host's cache.
     const std::array<std::uint64_t, kWordsPerLine> earlier_words{random_.draw_bits()};
-    std::vector writes(random_.draw_from({0, 0, 0, 5}),
+    std::vector writes(permission_.is_write_once() ? 0 : random_.draw_from({0, 0, 0, 5}),
                        LineWrite{line, std::as_bytes(std::span(earlier_words))});
     writes.push_back({line, std::as_bytes(std::span(words))});
     std::array<std::uint64_t, kWordsPerLine> loaded{};
@@ -145,12 +148,22 @@ class NodeThread {
       report_violation("visibility", "did not load its own store");
     std::ignore =
         port_.compare_exchange(slot_.pointer, device_.get_word(slot_.pointer), to_integer(line));
+    if (permission_.is_write_once() && !context_.expects_no_detachment && random_.draw_percent(25))
+      overwrite_line(line);
+  }
+
+  // Any successor of the executor that has written `line` must deny it.
+  void overwrite_line(PoolOffset line) {
+    const std::array<std::uint64_t, kWordsPerLine> words{random_.draw_bits()};
+    port_.store_and_flush({{LineWrite{line, std::as_bytes(std::span(words))}}});
+    port_.barrier();
+    if (device_.get_word(line) == words[0]) report_violation("fault_box", "overwrote a line");
   }
 
   // Claims a segment or takes one over, seals a part of it, or releases it.
   void change_permission() {
     Permission expected = permission_;
-    Permission desired{slot_.incarnation, true, 0, expected.sealed_bytes + kSealBytes};
+    Permission desired{slot_.incarnation, true, expected.label, expected.sealed_bytes + kSealBytes};
     if (!permission_.is_writable) {
       segment_ = SegmentId(random_.draw_below(geometry_.segment_count));
       expected = Permission::decode(port_.load_word(geometry_.get_permission_offset(segment_)));
@@ -161,6 +174,8 @@ class NodeThread {
       }
       if (expected != Permission{}) RACKPOOL_COUNT_CASE("native.segment_taken_over");
       desired.sealed_bytes = 0;
+      desired.label = random_.draw_percent(30) ? 1 : 0;
+      written_lines_.clear();
     } else if (desired.sealed_bytes == geometry_.get_segment_bytes() || random_.draw_percent(20)) {
       desired = {};
     }
@@ -179,6 +194,8 @@ class NodeThread {
   SegmentId segment_{};
   // That of `segment_` while this thread owns it.
   Permission permission_;
+  // If that is write-once.
+  std::set<PoolOffset> written_lines_;
 };
 
 }  // namespace

@@ -33,10 +33,13 @@ std::vector<PortWord> ReplicationChecker::load_root_ports(DeviceId device) const
 void ReplicationChecker::begin_request(DeviceId device, Bytes request, Task& sender) {
   const auto header = shard::WireReader(request).read_value<shard::RequestHeader>();
   if (header.type < RequestType::execute) return;
-  // SimulatedPool::apply_line_write does the same.
+  // SimulatedPool::apply_line_write forgets the lines at a wild store. The tail still has them, and
+  // may serve any later write.
   if (header.type == RequestType::write_lines) {
-    scheduler_.run_as_task(
-        sender, [&] { set_mutant_enabled("forget_written_lines", pool_.is_store_wild()); });
+    scheduler_.run_as_task(sender, [&] {
+      if (pool_.is_store_wild()) wild_incarnations_.insert(header.issuer);
+    });
+    set_mutant_enabled("forget_written_lines", wild_incarnations_.contains(header.issuer));
   }
   current_ = {{request.begin(), request.end()}, &sender, device};
   if (header.shard == kRootShard && header.type >= RequestType::attach)

@@ -81,6 +81,8 @@ class ReplicationChecker final : public PoolObserver, public RequestObserver {
   // By victim.
   std::map<Incarnation, Incarnation> revokers_;
   std::set<Incarnation> detached_incarnations_;
+  // Those that have sent a wild store.
+  std::set<Incarnation> wild_incarnations_;
   std::vector<WordChange> history_;
 };
 

@@ -72,7 +72,7 @@ class Executor {
             : memory_.update_word(operation.offset,
                                   [&](std::uint64_t word) { return operation.apply_to(word); });
     if (previous == operation.expected && device_.is_permission_change(operation))
-      handle_permission_change(issuer, operation);
+      handle_permission_change(operation);
     if (is_attached(issuer)) operation.result = previous;
   }
 
@@ -95,6 +95,34 @@ class Executor {
       if (!admit_write(issuer, part)) return detach(issuer);
       memory_.store_lines(part);
       done += size;
+    }
+  }
+
+  // Marks lines that another executor has written. Returns false, and marks none, unless `range`
+  // consists of lines of one writable, write-once segment.
+  bool inherit_lines(PoolRange range) {
+    if (range.size == 0 || !device_.is_line_range(range.offset, range.size)) return false;
+    const std::optional<SegmentId> segment = device_.find_segment(range.offset);
+    if (!segment || device_.find_segment(range.offset + (range.size - 1)) != segment) return false;
+    const auto permission = Permission::decode(
+        memory_.peek_word(device_.get_geometry().get_permission_offset(*segment)));
+    if (!permission.is_writable || !permission.is_write_once() ||
+        !device_.has_port(permission.owner))
+      return false;
+    std::vector<PoolOffset> repeated_lines;
+    written_lines_.mark_lines(get_node_id(permission.owner), *segment, range, repeated_lines);
+    return true;
+  }
+  // Follows the successful compare-exchange of a permission word, by this executor or another.
+  void handle_permission_change(const WordOperation& operation) {
+    const auto previous = Permission::decode(operation.expected);
+    const auto next = Permission::decode(operation.operand);
+    if (keeps_written_lines(previous, next)) return;
+    for (const Incarnation owner : {previous.owner, next.owner}) {
+      if (device_.has_port(owner)) {
+        written_lines_.clear_segment(
+            get_node_id(owner), get_permission_segment(device_.get_geometry(), operation.offset));
+      }
     }
   }
 
@@ -225,16 +253,6 @@ class Executor {
     if (previous.owner == issuer || !device_.has_port(previous.owner)) return true;
     const PortWord port = load_port(get_node_id(previous.owner));
     return previous.owner != port.incarnation || port.allows_takeover(previous);
-  }
-
-  void handle_permission_change(Incarnation issuer, const WordOperation& operation) {
-    const auto is_own_and_writable = [issuer](std::uint64_t word) {
-      return Permission::decode(word).owner == issuer && Permission::decode(word).is_writable;
-    };
-    if (is_own_and_writable(operation.expected) && is_own_and_writable(operation.operand)) return;
-    const PoolOffset first = device_.get_geometry().get_permission_offset(SegmentId{0});
-    written_lines_.clear_segment(get_node_id(issuer),
-                                 static_cast<SegmentId>((operation.offset - first) / kWordBytes));
   }
 
   // Returns whether `write`, which crosses no segment's boundary, is allowed, and records it.

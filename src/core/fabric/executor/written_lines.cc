@@ -1,12 +1,24 @@
 #include "core/fabric/executor/written_lines.h"
 
-#include <bit>
-
 namespace rackpool {
+namespace {
+
+constexpr std::uint64_t kLinesPerWord = 64;
+
+// Returns the first line from `line` on whose bit equals `is_marked`, or the bitmap's bit count.
+std::uint64_t find_line(std::span<const std::uint64_t> bitmap, std::uint64_t line, bool is_marked) {
+  for (; line < bitmap.size() * kLinesPerWord; line = round_up(line + 1, kLinesPerWord)) {
+    const std::uint64_t word = bitmap[line / kLinesPerWord];
+    if (const std::uint64_t bits = (is_marked ? word : ~word) >> line % kLinesPerWord; bits != 0)
+      return line + std::countr_zero(bits);
+  }
+  return bitmap.size() * kLinesPerWord;
+}
+
+}  // namespace
 
 void WrittenLines::mark_lines(NodeId node_id, SegmentId segment, PoolRange range,
                               std::vector<PoolOffset>& repeated_lines) {
-  constexpr std::uint64_t kLinesPerWord = 64;
   PortSegments& port = ports_[to_integer(node_id)];
   const std::unique_lock lock = lock_port(port);
   auto entry = std::ranges::find(port.segments, segment, &OpenSegment::id);
@@ -30,6 +42,26 @@ void WrittenLines::mark_lines(NodeId node_id, SegmentId segment, PoolRange range
     word |= mask;
     line += count;
   }
+}
+
+std::vector<PackedRange> WrittenLines::list_unsealed_ranges(const Device& device) {
+  const Geometry& geometry = device.get_geometry();
+  std::vector<PackedRange> ranges;
+  for (PortSegments& port : ports_) {
+    const std::unique_lock lock = lock_port(port);
+    for (const auto& [id, bitmap] : port.segments) {
+      const auto permission =
+          Permission::decode(device.get_word(geometry.get_permission_offset(id)).load());
+      for (std::uint64_t end = permission.sealed_bytes / kLineBytes;;) {
+        const std::uint64_t begin = find_line(bitmap, end, /*is_marked=*/true);
+        end = find_line(bitmap, begin, /*is_marked=*/false);
+        if (begin == end) break;
+        ranges.push_back(PackedRange::pack_range(
+            {geometry.get_segment_offset(id) + begin * kLineBytes, (end - begin) * kLineBytes}));
+      }
+    }
+  }
+  return ranges;
 }
 
 void WrittenLines::clear_segment(NodeId node_id, SegmentId segment) {

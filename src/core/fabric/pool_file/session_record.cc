@@ -11,6 +11,9 @@
 namespace rackpool {
 namespace {
 
+constexpr std::uint64_t kExecutorMemoryPosition = 4096;
+constexpr std::uint64_t kMappingBytes = 2 << 20;
+
 Result<RecordDirectory> open_directory(uid_t user_id, bool should_create = false) {
   return RecordDirectory::open(concatenate("/dev/shm/.rackpool-sessions-", user_id), user_id,
                                should_create);
@@ -73,22 +76,29 @@ Status SessionRecord::map_file() {
   RACKPOOL_ASSIGN(file, directory.open_record(instance_id_, O_RDWR | O_CREAT));
   // A mapped description would keep the lock until the kernel has released a killed process's
   // address space.
-  RACKPOOL_ASSIGN(locked_file, directory.open_record(instance_id_, O_RDONLY));
+  RACKPOOL_ASSIGN(locked_file, directory.open_record(instance_id_, O_RDWR));
   if (!lock_record(locked_file.get()))
     return make_error(ErrorCode::conflict, "another copy of the pool file is in use");
-  errno = posix_fallocate(file.get(), 0, sizeof(SessionState));
+  errno = posix_fallocate(file.get(), 0, static_cast<off_t>(allocated_bytes_));
   if (errno != 0 || (state_ != nullptr && pwrite(file.get(), state_, sizeof *state_, 0) < 0))
     return make_system_error(concatenate("cannot write to ", directory.get_path()));
   {
     const ForkExclusionScope scope;
-    void* const address = mmap(state_, sizeof(SessionState), PROT_READ | PROT_WRITE,
+    void* const address = mmap(state_, kMappingBytes, PROT_READ | PROT_WRITE,
                                MAP_SHARED | (state_ != nullptr ? MAP_FIXED : 0), file.get(), 0);
     if (address == MAP_FAILED) return make_system_error("cannot map the pool's session record");
-    madvise(address, sizeof(SessionState), MADV_DONTFORK);
+    madvise(address, kMappingBytes, MADV_DONTFORK);
     if (state_ == nullptr) state_ = static_cast<SessionState*>(address);
   }
   descriptor_ = std::move(locked_file);
   return {};
+}
+
+MutableBytes SessionRecord::allocate_executor_memory() {
+  if (posix_fallocate(descriptor_.get(), 0, kMappingBytes) != 0) return {};
+  allocated_bytes_ = kMappingBytes;
+  return MutableBytes(reinterpret_cast<std::byte*>(state_), kMappingBytes)
+      .subspan(kExecutorMemoryPosition);
 }
 
 Status SessionRecord::recreate_if_deleted() {
@@ -102,7 +112,7 @@ void SessionRecord::remove() const {
 }
 
 SessionRecord::~SessionRecord() {
-  if (state_ != nullptr && !origin_.is_inherited()) munmap(state_, sizeof(SessionState));
+  if (state_ != nullptr && !origin_.is_inherited()) munmap(state_, kMappingBytes);
 }
 
 }  // namespace rackpool

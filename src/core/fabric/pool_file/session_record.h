@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "core/fabric/pool_file/record_directory.h"
+#include "rackpool/types.h"
 
 namespace rackpool {
 
@@ -43,7 +44,10 @@ class SessionRecord {
   ~SessionRecord();
 
   [[nodiscard]] SessionState& get_state() const { return *state_; }
-  // logind deletes a user's files in /dev/shm at logout. The address of the state stays the same.
+  // Returns memory behind the state, which the session's next writer finds unchanged, or zeroed if
+  // the record was recreated. It is empty if /dev/shm lacks the space.
+  [[nodiscard]] MutableBytes allocate_executor_memory();
+  // logind deletes a user's files in /dev/shm at logout. The addresses stay the same.
   [[nodiscard]] Status recreate_if_deleted();
   void remove() const;
 
@@ -58,6 +62,8 @@ class SessionRecord {
   std::uint64_t instance_id_;
   ProcessLocalDescriptor descriptor_;
   SessionState* state_ = nullptr;
+  // How much of the mapping may be accessed.
+  std::uint64_t allocated_bytes_ = sizeof(SessionState);
 };
 
 }  // namespace rackpool

@@ -145,6 +145,11 @@ bool WriteSession::record_progress(std::byte* file_memory) {
   return true;
 }
 
+MutableBytes WriteSession::allocate_executor_memory() {
+  const std::scoped_lock lock(mutex_);
+  return record_->allocate_executor_memory();
+}
+
 Status WriteSession::check_storage() {
   const std::scoped_lock lock(mutex_);
   if (has_ended_) return {};

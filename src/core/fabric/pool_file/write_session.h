@@ -33,6 +33,8 @@ class WriteSession {
   // returns false, the file has been overwritten with an older copy, and the caller must stop
   // serving.
   [[nodiscard]] bool record_progress(std::byte* file_memory);
+  // See SessionRecord. The pool is a regular file.
+  [[nodiscard]] MutableBytes allocate_executor_memory();
   // Fails with `io_error` once the disk has failed a write-back. The cached contents are still
   // correct. It also renews the bound on fencing tokens, so it is called every second. It can block
   // on a disk, and may run on another thread than the other calls.

@@ -33,6 +33,7 @@ struct RecordHeader {
   RecordPosition position;
 };
 
+// The bytes of `end_of_copy` are the PackedRanges of the sender's WrittenLines.
 enum class ItemKind : std::uint32_t { word, lines, result, end_of_copy };
 
 struct ItemHeader {

@@ -11,6 +11,8 @@ constexpr std::size_t kCopyPartBytes = 4096;
 #else
 constexpr std::size_t kCopyPartBytes = 128 << 10;
 #endif
+// With these, the last part of a copy still fits a message.
+constexpr std::size_t kMaxCopiedRangeCount = kMaxMessageBytes / 4 / sizeof(PackedRange);
 
 std::optional<std::size_t> get_entry_bytes(RequestType type) {
   switch (type) {
@@ -280,7 +282,7 @@ void ShardState::execute_operations(const Request& request, std::vector<std::byt
 
 void ShardState::write_lines(const Request& request) {
   const Incarnation issuer = request.header.issuer;
-  // As after a failover, when only the sealed prefix stops a wild store.
+  // So that the simulator checks the sealed prefix, which then alone stops a wild store.
   const auto forget_written_lines = [&] {
     if (RACKPOOL_RARE_PATH(forget_written_lines))
       executor_.get_written_lines().clear_port(get_node_id(issuer));
@@ -404,7 +406,9 @@ bool ShardState::add_copy_part() {
   }
   // The copied line may be much older than its arrival.
   if (shard_ == kRootShard && !RACKPOOL_MUTANT(copy_without_time)) executor_.refresh_time();
-  get_record().add_item(ItemKind::end_of_copy, {}, {});
+  std::vector<PackedRange> ranges = executor_.get_written_lines().list_unsealed_ranges(device_);
+  ranges.resize(std::min(ranges.size(), kMaxCopiedRangeCount));
+  get_record().add_item(ItemKind::end_of_copy, {}, std::as_bytes(std::span(ranges)));
   return false;
 }
 
@@ -427,8 +431,11 @@ bool ShardState::apply_items(Bytes items, bool& has_end_of_copy) {
     WireReader contents(reader.read_bytes(item.size));
     if (reader.is_truncated()) return false;
     if (item.kind == ItemKind::word && item.size == kWordBytes && device_.is_word(item.offset)) {
-      device_.get_word(item.offset)
-          .store(contents.read_value<std::uint64_t>(), std::memory_order_release);
+      const std::atomic_ref word = device_.get_word(item.offset);
+      const WordOperation change{WordOperation::Kind::compare_exchange, item.offset,
+                                 contents.read_value<std::uint64_t>(), word.load()};
+      word.store(change.operand, std::memory_order_release);
+      if (device_.is_permission_change(change)) executor_.handle_permission_change(change);
     } else if (ExecutorClock& clock = executor_.get_clock();
                item.kind == ItemKind::lines && item.size == kLineBytes &&
                item.offset == clock.get_line_offset() &&
@@ -437,12 +444,16 @@ bool ShardState::apply_items(Bytes items, bool& has_end_of_copy) {
           {item.offset, clock.adopt_line(contents.read_value<TimeLine>()).get_bytes()});
     } else if (item.kind == ItemKind::lines && device_.is_line_range(item.offset, item.size)) {
       memory.store_lines({item.offset, contents.get_rest()});
+      // A copy also has the lines of a segment's earlier use.
+      if (has_end_of_copy) executor_.inherit_lines({item.offset, item.size});
     } else if (item.kind == ItemKind::result) {
       const auto key = contents.read_value<ResultKey>();
       if (!device_.has_port(key.issuer)) return false;
       results_.store_result(key, contents.get_rest());
     } else if (item.kind == ItemKind::end_of_copy) {
       has_end_of_copy = true;
+      while (contents.get_rest().size() >= sizeof(PackedRange))
+        executor_.inherit_lines(contents.read_value<PackedRange>().unpack_range());
     } else {
       return false;
     }

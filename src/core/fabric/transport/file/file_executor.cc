@@ -31,6 +31,7 @@ class FileExecutor {
     std::byte* const memory = mapping_.get_file_memory();
     ring::RingServer server({
         .file_memory = memory,
+        .written_ranges = session_.allocate_executor_memory(),
         .geometry = file_.get_geometry(),
         .runtime = runtime_,
         .has_ended =

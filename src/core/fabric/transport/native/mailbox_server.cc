@@ -17,6 +17,9 @@ MailboxServer::MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_p
       mapping_(std::move(mapping)),
       claim_(claim),
       server_({.file_memory = mapping_->file_memory,
+               // The header has a huge page of its own.
+               .written_ranges = {mapping_->file_memory + kHeaderPageBytes,
+                                  kHugePageBytes - kHeaderPageBytes},
                .geometry = fabric_->get_geometry(),
                .runtime = fabric_->get_runtime(),
                .has_ended =

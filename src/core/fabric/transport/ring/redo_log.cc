@@ -124,7 +124,7 @@ Status RedoLog::flush_to_file(const PoolFile& file) {
   for (const Response& response : responses) {
     RACKPOOL_TRY(write_object(get_position(layout, response), encode_message(response)));
   }
-  return write_object(layout.log_header, MessageLine{});
+  return write_object(layout.log_header + offsetof(MessageLine, checksum), ~header_line.checksum);
 }
 
 }  // namespace rackpool::ring

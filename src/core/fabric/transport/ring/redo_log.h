@@ -27,6 +27,11 @@ class RedoLog {
   // Completes the predecessor's last round. It or `discard_round` precedes the first round.
   void recover_round();
   void discard_round();
+  // Whether the executor of the last round has kept the WrittenRangeTable current, which one of
+  // release 0.3.0 does not. It follows `recover_round` or `discard_round`.
+  [[nodiscard]] bool has_written_ranges() const {
+    return native::load_cached_word(header_line_ + offsetof(Header, has_written_ranges)) == 1;
+  }
   // Completes the last round in a regular file and then invalidates the log, whose replay would
   // undo the caller's later changes. The caller is the only writer. An interrupted call can be
   // repeated. Does nothing unless the pool is native.
@@ -38,6 +43,8 @@ class RedoLog {
     std::uint64_t write_count = 0;
     std::uint64_t response_count = 0;
     std::uint64_t body_checksum = 0;
+    // It also counts in a line that fails its checksum.
+    std::uint64_t has_written_ranges = 1;
   };
   // A checkpoint is a round's number above the index of its first write that may not be visible.
   // The number lasts 70 years at a million rounds a second.

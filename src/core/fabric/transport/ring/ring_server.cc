@@ -82,6 +82,9 @@ void RingServer::recover_state() {
   for (std::uint32_t id = 0; id < port_count && !should_repeat_round; ++id)
     should_repeat_round = is_served(load_port(id));
   should_repeat_round ? log_.recover_round() : log_.discard_round();
+  written_ranges_.load_ranges([this, is_current = log_.has_written_ranges()](PoolRange range) {
+    return is_current && executor_.inherit_lines(range);
+  });
 
   for (std::uint32_t id = 0; id < port_count; ++id) {
     const PortWord port = load_port(id);
@@ -229,7 +232,9 @@ RingServer::Activity RingServer::serve_round() {
 }
 
 void RingServer::commit_round() {
-  log_.commit_words(executor_.get_memory().finish_round(), responses_);
+  const std::span<const WordWrite> writes = executor_.get_memory().finish_round();
+  written_ranges_.store_changes();
+  log_.commit_words(writes, responses_);
   if (!commit_progress()) return;
   log_.send_responses(responses_);
   if (model_.is_coherent()) wake_waiters();
@@ -388,7 +393,11 @@ std::uint64_t RingServer::execute_command(Incarnation issuer, ExchangeChain& cha
     const std::size_t size = std::bit_cast<PayloadRange>(operation.operand).size;
     executor_.write_lines(issuer, {operation.offset, payload.first(size)});
     payload = payload.subspan(size);
-    if (!executor_.is_attached(issuer)) operation.result = kAllOnes;
+    if (executor_.is_attached(issuer)) {
+      written_ranges_.add_range({operation.offset, size});
+    } else {
+      operation.result = kAllOnes;
+    }
   } else if (operation.kind == kRevokeKind || operation.kind == kDetachKind) {
     if (!executor_.is_attached(issuer)) return kAllOnes;
     const Incarnation target{operation.operand};
@@ -398,8 +407,12 @@ std::uint64_t RingServer::execute_command(Incarnation issuer, ExchangeChain& cha
                                   : executor_.detach(target);
     close_rings_if_detached(get_node_id(target));
   } else {
-    chain.execute_operation(operation,
-                            [&](WordOperation& plain) { executor_.execute(issuer, plain); });
+    chain.execute_operation(operation, [&](WordOperation& plain) {
+      executor_.execute(issuer, plain);
+      if (plain.result == plain.expected && plain.result != kAllOnes &&
+          device_.is_permission_change(plain))
+        written_ranges_.remove_ranges(plain);
+    });
   }
   if (operation.result == kAllOnes) close_rings_if_detached(get_node_id(issuer));
   return operation.result;

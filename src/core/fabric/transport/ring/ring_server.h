@@ -1,5 +1,5 @@
 // The executor's end of the rings. It executes their requests in rounds, and keeps all its state in
-// the pool, so that nodes notice a restart only as a delay.
+// shared memory, so that nodes notice a restart only as a delay.
 #pragma once
 
 #include "core/base/worker.h"
@@ -7,6 +7,7 @@
 #include "core/fabric/executor/executor.h"
 #include "core/fabric/transport/ring/redo_log.h"
 #include "core/fabric/transport/ring/ring_poller.h"
+#include "core/fabric/transport/ring/written_range_table.h"
 #include "core/fabric/transport/spin_policy.h"
 
 namespace rackpool::ring {
@@ -14,6 +15,8 @@ namespace rackpool::ring {
 struct RingServerOptions {
   // The first byte of a writable mapping of the pool file, which has no other writer.
   std::byte* file_memory;
+  // The memory of the WrittenRangeTable, which is the same for each successor.
+  MutableBytes written_ranges;
   Geometry geometry;
   Runtime& runtime;
   // Whether the process of an attached incarnation has certainly ended.
@@ -130,6 +133,7 @@ class RingServer {
   Device device_{options_.file_memory + layout_.address_space, options_.geometry};
   Executor<Round> executor_{device_, options_.clock};
   RedoLog log_{options_.file_memory, layout_, model_};
+  WrittenRangeTable written_ranges_{options_.written_ranges, device_};
   Doorbells doorbells_{options_.file_memory, layout_};
   RingPoller poller_{options_.geometry.port_count, model_.is_coherent() ? &doorbells_ : nullptr};
   std::vector<Ring> rings_ = std::vector<Ring>(options_.geometry.port_count * kRingKindCount);
