@@ -13,7 +13,4 @@ an earlier boot of this machine has the claim or an attached port.
 
 **Test.** `test_takeover_ignores_the_wall_clock`.
 
-**Cost, still open.** Every value is late by the interval in which no executor served, even if the wall clocks agree. That includes a power loss after which
-a host that was neither the server nor a node serves first, since a silent host may only be paused. `test_outage_before_a_takeover_counts` is the expected failure. Two repairs were
-considered and not built. A standby's supervisor could keep the offset, but that is too high if the server's uptime stopped during the standby's pause. A
-surviving node could report for how long it has seen the latest line, which is a safe lower bound, but needs a new operation.
+**Cost.** Every value was then late by the interval in which no executor served, until [the nodes measured it](outage-before-a-takeover-delayed-expiry.md).

@@ -54,8 +54,8 @@ executor's, and [store the first line](../bugs/upgrade-used-wall-clocks.md). Beh
 
 ## Remains
 
-A host that has not seen the server of a running native pool [continues from the stored time](../bugs/takeover-used-the-wall-clock.md), so the outage does not
-count. A pool that all nodes have left has only the two wall clocks on another host, as after a reboot.
+A host that has not seen the server of a running native pool [continues from the stored time](../bugs/takeover-used-the-wall-clock.md), plus as much of the outage as
+[another process has observed](../bugs/outage-before-a-takeover-delayed-expiry.md). A pool that all nodes have left has only the two wall clocks on another host, as after a reboot.
 
 ## Cost
 

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from expected_failures import expect_promise, mark_known_issue
 from rack_driver import is_running, needs_root, wait_until
 from test_expiry import MAX_LATENESS_S, get_time_to_live, make_host_program, preloads_library
 
@@ -77,7 +76,8 @@ def test_takeover_ignores_the_wall_clock(create_rack, tmp_path, has_standby, out
     assert -0.1 <= max_delay < 600
 
 
-@mark_known_issue("The successor continues from the stored time")
+@pytest.mark.deadline
 def test_outage_before_a_takeover_counts(create_rack, tmp_path):
-    min_delay, _ = measure_takeover(create_rack, tmp_path, has_standby=False, outage_s=5)
-    expect_promise(min_delay <= MAX_LATENESS_S, f"the value expires {min_delay:.1f} s late")
+    min_delay, max_delay = measure_takeover(create_rack, tmp_path, has_standby=False, outage_s=5)
+    assert min_delay <= MAX_LATENESS_S, f"the value expires {min_delay:.1f} s late"
+    assert max_delay >= -0.1

@@ -67,7 +67,13 @@ Duration ExecutorClock::recover_uptime_offset(const TimeLine& stored) const {
   } else if (has_offsets && !(ignores_wall_offset_ && stored_time)) {
     time = std::min(wall_time, kMaxTime) + stored.wall_offset;
   }
+  time = std::max(time, min_initial_time_);
   return std::clamp(time, stored_time.value_or(kMinTime), kMaxTime + 1ms) - uptime;
+}
+
+void ExecutorClock::add_outage(const TimeLine& stored, Duration duration) {
+  if (const std::optional<Duration> time = decode_time(stored))
+    min_initial_time_ = *time + duration;
 }
 
 void ExecutorClock::update_line(Duration uptime_offset, Duration min_time) {

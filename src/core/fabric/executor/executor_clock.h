@@ -62,8 +62,12 @@ class ExecutorClock {
   // Whether it has a time, so that `advance_time` needs no `stored` line.
   [[nodiscard]] bool is_running() const { return line_.check != 0; }
   // For an executor that starts in a running rack. If `stored` is another host's, `advance_time`
-  // then continues from its time, which is late by the interval since it was stored.
+  // then continues from its time, which is late by the part of the interval since it was stored
+  // that `add_outage` has not covered.
   void ignore_wall_offset() { ignores_wall_offset_ = true; }
+  // States that at least `duration` has passed since `stored`, the latest line, was written. It has
+  // no effect if the clock is running.
+  void add_outage(const TimeLine& stored, Duration duration);
   // Returns the line with the current time. The first call continues from `stored`.
   [[nodiscard]] const TimeLine& advance_time(const TimeLine& stored);
   // Continues from a line that another executor has just written. Returns it with this host's
@@ -86,6 +90,8 @@ class ExecutorClock {
   std::uint64_t boot_id_;
   std::uint64_t host_boot_id_;
   bool ignores_wall_offset_ = false;
+  // A lower bound of the first result.
+  Duration min_initial_time_{};
   TimeLine line_;
   std::optional<TimeLine> observed_line_;
 };

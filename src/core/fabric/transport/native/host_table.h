@@ -42,6 +42,10 @@ struct alignas(kLineBytes) HostRecord {
   std::uint64_t failed_heartbeat;
   // Host::get_hardware_id, written by the host's services.
   std::uint64_t hardware_id;
+  // Any process of the host writes these three; see outage_meter.h.
+  std::uint64_t outage_report;
+  std::uint64_t outage_start_time;
+  std::uint64_t outage_start_check;
 
   [[nodiscard]] bool is_off() const { return off_mark == ~id.boot; }
   [[nodiscard]] bool has_claim() const {
@@ -97,6 +101,8 @@ class HostTable {
   // Does nothing before `register_host`.
   void store_heartbeat(std::span<const HostEntry> hosts, bool is_rejoining = false) const;
   void store_field(std::size_t index, std::uint64_t HostRecord::* field, std::uint64_t value);
+  // `words` lie in one page, which is otherwise read-only.
+  void store_protected_words(std::uint64_t position, std::span<const std::uint64_t> words);
   // States that the boot of `host`, as loaded before the host was powered off, has ended.
   void mark_off(const HostEntry& host);
 
@@ -133,8 +139,6 @@ class HostTable {
   }
   void store_node_word(std::uint64_t position, NodeId node_id, std::uint64_t word);
   void store_random_word(std::uint64_t position) const;
-  // `words` lie in one page, which is otherwise read-only.
-  void store_protected_words(std::uint64_t position, std::span<const std::uint64_t> words);
 
   const Host& host_;
   Mapping& mapping_;

@@ -31,10 +31,11 @@ MailboxServer::MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_p
       host_monitor_(fabric_->get_runtime()) {}
 
 Result<std::unique_ptr<MailboxServer>> MailboxServer::start_with_clock(
-    const std::shared_ptr<Host>& host, const ExecutorClock& clock) {
+    const std::shared_ptr<Host>& host, ExecutorClock clock) {
   RACKPOOL_ASSIGN(fabric, NativeFabric::open(host));
   RACKPOOL_ASSIGN(mapping, host->map_pool_for_server());
   RACKPOOL_ASSIGN(claim, ServerClaim::acquire(*host, fabric->get_host_table()));
+  fabric->get_outage_meter().begin_service(clock);
   std::unique_ptr<MailboxServer> server(
       new MailboxServer(std::move(fabric), std::move(mapping), claim, clock));
   MailboxServer& self = *server;

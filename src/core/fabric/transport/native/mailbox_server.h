@@ -17,7 +17,7 @@ class MailboxServer {
   }
   // A standby's `clock` has observed the time line.
   [[nodiscard]] static Result<std::unique_ptr<MailboxServer>> start_with_clock(
-      const std::shared_ptr<Host>& host, const ExecutorClock& clock);
+      const std::shared_ptr<Host>& host, ExecutorClock clock);
 
   // Fails with `corrupt` once the pool's file was truncated or overwritten, and with `fenced` once
   // an operator has declared this process dead.

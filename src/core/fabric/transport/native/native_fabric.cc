@@ -91,7 +91,11 @@ Result<PortLine> NativeFabric::send_request(
     // A new pool in the same memory uses the same incarnations.
     RACKPOOL_TRY(check_pool());
     // A process that waits for a missing pool process has no other thread that does this.
-    if (std::exchange(is_repetition, true)) host_table_.store_heartbeat(host_table_.load_hosts());
+    if (std::exchange(is_repetition, true)) {
+      const std::vector<HostEntry> hosts = host_table_.load_hosts();
+      host_table_.store_heartbeat(hosts);
+      outage_meter_.report_outage(hosts);
+    }
     post_host_request(mapping_->file_memory, layout_, MemoryModel(get_geometry()), runtime,
                       request);
     backoff.sleep();
@@ -211,6 +215,7 @@ void NativeFabric::maintain_host(bool is_server) {
   const std::vector<HostEntry> hosts = host_table_.load_hosts();
   host_table_.store_heartbeat(hosts);
   if (is_server) return release_unmapped_incarnations();
+  outage_meter_.report_outage(hosts);
   clear_records_of_dead_services(hosts);
   // A pool process on this host releases them itself, and without one nobody can.
   const auto is_other_server = [this](const HostEntry& host) {

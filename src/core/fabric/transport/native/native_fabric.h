@@ -8,7 +8,7 @@
 #pragma once
 
 #include "core/fabric/link.h"
-#include "core/fabric/transport/native/host_table.h"
+#include "core/fabric/transport/native/outage_meter.h"
 
 namespace rackpool::native {
 
@@ -38,6 +38,7 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
 
   [[nodiscard]] const std::shared_ptr<Host>& get_host() const { return host_; }
   [[nodiscard]] HostTable& get_host_table() { return host_table_; }
+  [[nodiscard]] OutageMeter& get_outage_meter() { return outage_meter_; }
   [[nodiscard]] const NativeLayout& get_layout() const { return layout_; }
   [[nodiscard]] Runtime& get_runtime() const { return host_->get_runtime(); }
   [[nodiscard]] std::vector<PortLine> load_port_lines() const;
@@ -61,7 +62,7 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   // Ends the claims and the fence targets of `hosts` whose process has run here and is gone.
   void clear_records_of_dead_services(std::span<const HostEntry> hosts);
   // What every process that uses the pool does for its host, at least every kMaxHeartbeatInterval:
-  // it stores a heartbeat, and confirms the end of the host's other processes.
+  // it stores a heartbeat, reports an outage, and confirms the end of the host's other processes.
   void maintain_host(bool is_server);
 
  private:
@@ -93,6 +94,7 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   NativeLayout layout_;
   Device device_;
   HostTable host_table_{*host_, *mapping_, layout_};
+  mutable OutageMeter outage_meter_{*host_, host_table_, layout_};
 };
 
 }  // namespace rackpool::native

@@ -34,6 +34,8 @@ struct NativeLayout : ring::RingLayout {
   std::uint64_t heartbeats = doorbells;
   // See device_alias.h.
   std::uint64_t spare_page = line_queues;
+  // A word of the log's first line: the PoolOffset of the time line, or zero.
+  std::uint64_t time_line_offset = log + kWordBytes;
   std::uint64_t node_hosts = spare_page + kPageBytes;
   std::uint64_t departures = node_hosts + kMaxNodeCount * kWordBytes;
 };

@@ -28,6 +28,7 @@ constexpr auto kSpinDuration = 100us;
 constexpr Duration kMaxPollInterval = 200us;
 constexpr Duration kDoorbellTimeout = 100ms;
 constexpr Duration kTimeRefreshInterval = 100ms;
+constexpr std::uint64_t kRoundsPerTimeCheck = 256;
 // A real-time thread that never sleeps would starve the kernel threads of its core. A yield
 // delays every waiting node by about 70 us, and this many rounds take about 8 ms.
 constexpr std::uint64_t kRoundsPerYield = 4096;
@@ -146,19 +147,23 @@ Duration RingServer::serve_by_polling() {
   begin_poll(/*should_poll_all=*/false);
   if (has_served) {
     idle_start_.reset();
+    if (busy_round_count_ % kRoundsPerTimeCheck == 0) refresh_time(options_.runtime.get_time());
     return count_busy_round();
   }
   const TimePoint now = options_.runtime.get_time();
   const Duration idle_duration = now - idle_start_.value_or(now);
   idle_start_ = now - idle_duration;
   has_slept_ = idle_duration >= kSpinDuration;
-  if (has_slept_ && now >= next_time_refresh_) {
-    next_time_refresh_ = now + kTimeRefreshInterval;
-    executor_.refresh_time();
-  }
+  if (has_slept_) refresh_time(now);
   // Makes every copy of the pool file stale, also while no node is attached.
   if (has_slept_) commit_progress();
   return has_slept_ ? std::min(idle_duration / 16, kMaxPollInterval) : Duration::zero();
+}
+
+void RingServer::refresh_time(TimePoint now) {
+  if (now < next_time_refresh_) return;
+  next_time_refresh_ = now + kTimeRefreshInterval;
+  executor_.refresh_time();
 }
 
 Duration RingServer::count_busy_round() {

@@ -25,7 +25,7 @@ struct RingServerOptions {
   std::function<bool()> record_progress;
   // Called on the serving thread, after a round that has detached or revoked a port.
   std::function<void()> on_port_ended = [] {};
-  // If it has a line, a polling server advances the time by itself, for its standby.
+  // If it has a line, a polling server advances the time by itself, for the other hosts.
   ExecutorClock clock{runtime};
 };
 
@@ -86,6 +86,8 @@ class RingServer {
   // Each is a step of `thread_`, and returns how long to sleep before the next one.
   [[nodiscard]] Duration serve_with_doorbells();
   [[nodiscard]] Duration serve_by_polling();
+  // Advances the time, if that is due.
+  void refresh_time(TimePoint now);
   [[nodiscard]] Duration count_busy_round();
   // Selects the rings that the next round reads and invalidates their lines, with a full fence.
   void begin_poll(bool should_poll_all);
