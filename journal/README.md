@@ -112,7 +112,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Retired devices that started first created a second pool](bugs/retired-devices-started-first.md)
 - [A second rack with copied settings destroyed a pool through a shared etcd](bugs/second-rack-shared-the-map-key.md)
 - [`rackpool status` prevented the failover of a device that no node reached](bugs/status-hid-an-isolated-device.md)
-- [An executor's successor accepts an overwrite of an unsealed value](bugs/successor-forgets-written-lines.md)
+- [An executor's successor accepted an overwrite of an unsealed value](bugs/successor-forgets-written-lines.md)
 - [The error of `up` about etcd quoted an unrelated log line](bugs/up-omitted-the-etcd-error.md)
 - [Waits that grow with the size of the pool](bugs/waits-that-grow-with-the-pool.md)
 - [`is_redundant` is true beside a failed link between devices, and the next failure stops the pool](bugs/redundant-beside-failed-link.md)
@@ -201,6 +201,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A snapshot of expiring keys hung](bugs/snapshot-of-expiring-keys-hung.md)
 - [A stopped uptime made values expire early](bugs/stopped-uptime-expired-early.md)
 - [A native takeover used the new host's wall clock](bugs/takeover-used-the-wall-clock.md)
+- [The outage before a native takeover delayed every expiry](bugs/outage-before-a-takeover-delayed-expiry.md)
 - [Each change of the timekeeper set the pool's time back](bugs/takeovers-delayed-expiry.md)
 - [A rolling upgrade took the pool's time from wall clocks](bugs/upgrade-used-wall-clocks.md)
 - [Behind a pool process of 0.3.0, an erase of an expiring key fenced the upgraded node](bugs/write-without-a-clock-fenced-its-node.md)
