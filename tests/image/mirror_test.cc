@@ -186,6 +186,26 @@ TEST_F(MirrorTest, WrongSpanOfTheMirrorIsRefetchedFromTheRegistry) {
   EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
+TEST_F(MirrorTest, RefetchOutlastsAnErrorPageOfTheMirrorOfARefusingRegistry) {
+  mirror_.push_image("app", {layer_});
+  registry_.set_password("app", "password");
+  const Chain chain = mount_image(0, reference_).value();
+  mirror_.set_layer_hook(
+      [count = std::make_shared<std::atomic<int>>()](const MockRequest&, MockResponse& response) {
+        if (++*count <= 3) response = {.body = "<html>Maintenance</html>"};
+      });
+  evict_all_pages();
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
+}
+
+TEST_F(MirrorTest, ErrorPageOfTheMirrorIsAnOutageForAPull) {
+  mirror_.push_image("app", {layer_});
+  mirror_.set_layer_hook([](const MockRequest&, MockResponse& response) {
+    response = {.body = "<html>Maintenance</html>"};
+  });
+  EXPECT_THAT(get_store().pull({"a", reference_}), FailsWith(ErrorCode::io_error, "size mismatch"));
+}
+
 TEST_F(MirrorTest, WrongBlobIsReportedIfTheRegistryLacksTheLayer) {
   mirror_.push_image("app", {layer_});
   mirror_.set_layer_hook(

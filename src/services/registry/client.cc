@@ -46,6 +46,16 @@ bool is_inconclusive(const Failure& failure) {
          (failure.error.code == ErrorCode::io_error && failure.is_setup_error);
 }
 
+bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::access_denied || error.code == ErrorCode::not_found;
+}
+
+// Whether `failure` may be an error page with status 200, of an endpoint that has the blob.
+bool may_be_error_page(const Failure& failure, const RepositoryRequest& request) {
+  return request.resource.starts_with("blobs/") && !request.is_probe &&
+         failure.scope == Scope::endpoint && failure.error.code == ErrorCode::corrupt;
+}
+
 // Some registries answer 404 for a repository that the credentials may not read.
 bool is_registry_denial(const Endpoint& endpoint, const Failure& failure) {
   return !endpoint.is_mirror && !endpoint.descriptor_url &&
@@ -220,7 +230,8 @@ struct Client::State {
 
   // Reports the errors of the registry and of `request.urls`, with the first code other than
   // `not_found`, or else the last mirror's error. An inconclusive `io_error` of any endpoint takes
-  // precedence. `context` precedes all but the sink's errors.
+  // precedence, and an error page turns a refusal into one. `context` precedes all but the sink's
+  // errors.
   Status fetch_from_endpoints(const RepositoryRequest& request, const std::string& context) {
     RACKPOOL_ASSIGN(endpoints, list_endpoints(options, request.repository.registry, request.urls));
     if (request.selection) {
@@ -248,6 +259,7 @@ struct Client::State {
       }
     }
     Error last_error{};
+    std::optional<Error> error_page;
     EndpointFailures failures;
     const auto is_deferred = [](const auto& entry) { return entry.second.is_deferred; };
     for (const Endpoint& endpoint : endpoints) {
@@ -260,6 +272,7 @@ struct Client::State {
       if (result) return {};
       if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
       const Error& error = result.error().error;
+      if (may_be_error_page(result.error(), request)) error_page = error;
       if (endpoint.descriptor_url) {
         if (last_error.code == ErrorCode::not_found ||
             (error.code == ErrorCode::io_error && is_inconclusive(result.error())))
@@ -274,6 +287,8 @@ struct Client::State {
       if (result.error().is_deferred || (!has_retries && is_pending && !request.is_probe))
         failures.emplace_back(&endpoint, result.error());
     }
+    if (error_page && is_refusal(last_error))
+      last_error = {ErrorCode::io_error, last_error.describe() + "; " + error_page->describe()};
     std::ranges::stable_partition(failures, is_deferred);
     return retry_endpoints(request, std::move(failures), std::move(last_error));
   }
