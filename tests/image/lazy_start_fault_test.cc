@@ -197,6 +197,55 @@ TEST_F(ChangedPasswordTest, ReadSucceedsAfterTheFillHasRetriedWithTheUpdatedFile
   EXPECT_THAT(read_file(chain, kOtherPath), IsOk());
 }
 
+class DeniedFillTest : public LazyStartFaultTest {
+ protected:
+  // The pool then holds the start pack, and the registry denies the rest.
+  Chain start_denied_image() {
+    start_rack(1);
+    const auto reference = push_app();
+    registry_.set_layer_hook([is_denied = is_denied_, digest = layer_.digest.to_string()](
+                                 const MockRequest& request, MockResponse& response) {
+      if (*is_denied || request.target.ends_with(digest)) response = {.status = 403};
+    });
+    Chain chain = start_image(0, reference).value();
+    EXPECT_THAT(read_file(chain, kPackedPath), IsOk());
+    EXPECT_THAT(read_file(chain, kOtherPath), FailsWith(ErrorCode::access_denied));
+    *is_denied_ = true;
+    return chain;
+  }
+
+  // Restores the link once the registry has denied the read, and the read has polled often since.
+  Status read_until_rejoin(const Chain& chain) {
+    const std::size_t request_count = registry_.count_requests();
+    int poll_count = 0;
+    const auto is_needed = [&] {
+      if (registry_.count_requests() > request_count && ++poll_count == 50)
+        inject_fault(0, LinkFault::heal);
+      return true;
+    };
+    const MergedTree tree(chain.get_tree());
+    std::array<std::byte, 1> byte{};
+    return chain.read(tree.find_file(kPackedPath).value()->get_range(0, byte),
+                      std::chrono::steady_clock::now(), is_needed);
+  }
+
+  const std::shared_ptr<std::atomic<bool>> is_denied_ = std::make_shared<std::atomic<bool>>();
+};
+
+TEST_F(DeniedFillTest, ReadOfAPooledPageWaitsForTheRejoin) {
+  const Chain chain = start_denied_image();
+  inject_fault(0, LinkFault::cut);
+  EXPECT_THAT(read_until_rejoin(chain), IsOk());
+  EXPECT_THAT(read_file(chain, kOtherPath), FailsWith(ErrorCode::access_denied));
+}
+
+TEST_F(DeniedFillTest, NodeThatRestartsWithoutThePoolReadsThePackAfterTheRejoin) {
+  const Digest chain_id = start_denied_image().get_chain_id();
+  inject_fault(0, LinkFault::cut);
+  restart_store(0);
+  EXPECT_THAT(read_until_rejoin(get_store().open_chain("a", chain_id).value()), IsOk());
+}
+
 TEST_F(LazyStartFaultTest, IndexWithoutItsBlobsEndsNoOutageGrace) {
   start_rack(1);
   const auto tag = push_app();

@@ -47,6 +47,29 @@ bool is_denial(const Status& status) {
   return has_error(status, ErrorCode::access_denied) || has_error(status, ErrorCode::not_found);
 }
 
+// An unreachable pool answers each lookup with a miss. This tells such a miss from an absent page.
+class PoolAttachment {
+ public:
+  explicit PoolAttachment(PoolAccess& pool) : pool_(pool), incarnation_(find_incarnation()) {}
+
+  // Whether the node has been attached since the construction. It never waits for a rejoin.
+  [[nodiscard]] bool is_uninterrupted() const {
+    return incarnation_ && incarnation_ == find_incarnation();
+  }
+
+ private:
+  [[nodiscard]] std::optional<Incarnation> find_incarnation() const {
+    std::optional<Incarnation> incarnation;
+    std::ignore = pool_.run_once([&](Session& session) {
+      return session.check_attached().map([&] { incarnation = session.get_incarnation(); });
+    });
+    return incarnation;
+  }
+
+  PoolAccess& pool_;
+  const std::optional<Incarnation> incarnation_;
+};
+
 // The kinds of the pages that record a verdict. kInvalidMark says that the image's layers cannot be
 // loaded. After a mere mismatch of the tables, the pool has the layers, and each node compares them
 // itself, which keeps its tenant's records.
@@ -155,12 +178,15 @@ void Fill::run_fill() {
        verdict_ == Verdict::pending && !stop_token.stop_requested();) {
     const TimePoint attempt_time = clock_.get_time();
     bool is_invalid = false;
+    bool had_pool = true;
     const Status status = catch_exceptions([&] {
+      const PoolAttachment attachment(context_.pool);
       update_credentials_hash();
       // A damaged spool or an error page looks like an invalid layer. So the attempt after such an
       // error has no spool, and blames the image only for blobs that match their digests.
       const auto fetcher = is_image_suspect_ ? nullptr : prepare_fetcher();
       const auto layers = load_layers(fetcher.get());
+      had_pool = attachment.is_uninterrupted();
       is_invalid = is_invalid_image(layers.map([](auto&) {}));
       return layers.and_then(std::bind_front(&Fill::compare_layers, this));
     });
@@ -186,6 +212,7 @@ void Fill::run_fill() {
         download_duration * std::min<std::int64_t>(failure_count - 1, kMaxDownloadDelayFactor);
     std::unique_lock lock(mutex_);
     status_ = status;
+    had_pool_ = had_pool;
     clock_.wait_until(retry_requested_, lock, stop_token, clock_.get_time() + delay,
                       [&] { return status_.has_value(); });
   }
@@ -481,6 +508,7 @@ Result<bool> Fill::read_page(const PageSlice& slice, TimePoint arrival_time,
     if (is_needed && !is_needed())
       return make_error(ErrorCode::not_found, "the image has been removed");
     Status status;
+    const PoolAttachment attachment(context_.pool);
     const auto fetcher = find_fetcher(slice);
     if (fetcher) {
       RACKPOOL_ASSIGN(is_read, fetcher->read_page(page, slice.offset, slice.output));
@@ -492,10 +520,14 @@ Result<bool> Fill::read_page(const PageSlice& slice, TimePoint arrival_time,
       if (is_read) return true;
     }
 
+    const bool may_be_denied = (is_denial(status) || !fetcher) && attachment.is_uninterrupted();
     // A fetch can fail because of the index alone, and the fill then brings the page.
     const std::lock_guard lock(mutex_);
-    if (is_denial(status_) && (is_denial(status) || !fetcher))
-      return tl::unexpected(status_.error());
+    if (may_be_denied && is_denial(status_)) {
+      if (fetcher || had_pool_) return tl::unexpected(status_.error());
+      // The next attempt may find the index in the pool.
+      clear_failures();
+    }
     const TimePoint now = clock_.get_time();
     pauses.record_poll(now);
     const TimePoint wait_start_time = std::max(arrival_time, progress_time_.load());

@@ -145,6 +145,8 @@ class Fill {
   std::optional<std::vector<ImageLayer>> verified_layers_;
   // The cause of a rejection, or else the error of the latest attempt.
   Status status_;
+  // Whether the pool was reachable throughout that attempt.
+  bool had_pool_ = true;
   std::condition_variable_any retry_requested_;
   std::size_t running_fetch_count_ = 0;
   std::map<const PageReceipts::Group*, GroupFetch> fetches_;
