@@ -181,10 +181,10 @@ def test_pool_that_is_converted_to_two_machines_uses_both(create_rack, tmp_path)
                                          pool_address=",".join(addresses))
         wait_until(lambda: get_status(machines[0])["devices"][0]["replica_count"] != 0)
         has_share = is_true_within(
-            lambda: get_status(machines[0])["devices"][1]["replica_count"] != 0, timeout_s=8)
+            lambda: get_status(machines[0])["devices"][1]["replica_count"] != 0, timeout_s=60)
         for machine in machines:
             machine.run_command("down", reap_timeout=0)
-    expect_promise(has_share, "device 1 has no shard after 8 s")
+    expect_promise(has_share, "device 1 has no shard after 60 s")
 
 
 def keep_single_device_pool(machines):

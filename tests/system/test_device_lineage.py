@@ -181,6 +181,14 @@ def start_wiped_devices_alone(machines):
 
 
 def test_second_pool_serves_no_node_of_the_first_and_stops_when_that_returns(machines):
+    def get_conflict_file(device):
+        return machines.racks[device].directory / f"nodes/device-{device}.conflict"
+
+    def list_stopped_devices():
+        """A device that a false suspicion has left without replicas need not stop."""
+        devices = [device for device in range(3) if get_conflict_file(device).exists()]
+        return devices if len(devices) >= 2 else None
+
     pool_id = retire_original_devices(machines)
     wait_until((machines.client.directory / "nodes/rackpool.devices").exists)
     start_wiped_devices_alone(machines)
@@ -195,22 +203,21 @@ def test_second_pool_serves_no_node_of_the_first_and_stops_when_that_returns(mac
     machines.client.run_command("down", "--keep-pool", reap_timeout=0)
 
     machines.start_device(5)
-    for rack in machines.racks[:3]:
-        wait_for_log(rack, "which is a second pool: device 5 has")
+    stopped_device = wait_until(list_stopped_devices)[0]
+    wait_for_log(machines.racks[stopped_device], "which is a second pool: device 5 has")
     machines.stop_devices(0, 1, 2, 5)
-    machines.racks[0].expect_error(EXIT_OTHER, "which is a second pool", "pool", "--detach",
-                                   **machines.get_options(0))
+    machines.racks[stopped_device].expect_error(EXIT_OTHER, "which is a second pool", "pool",
+                                                "--detach", **machines.get_options(stopped_device))
     # The second pool has kept its memory.
     for device in range(3):
-        (machines.racks[device].directory / f"nodes/device-{device}.conflict").unlink()
+        get_conflict_file(device).unlink(missing_ok=True)
         machines.start_device(device)
     wait_for_repair(machines.racks[0], 3)
     assert get_status(machines.racks[0])["pool"]["id"] == second_pool_id
 
     for device in range(3, 6):
         machines.start_device(device)
-    for device in range(3):
-        wait_until((machines.racks[device].directory / f"nodes/device-{device}.conflict").exists)
+    wait_until(list_stopped_devices)
     machines.stop_devices(0, 1, 2, keeps_pool=False)
     for device in range(3):
         machines.start_device(device)

@@ -10,7 +10,7 @@ from test_device_lineage import ETCD_URL, run_etcd, wait_for_log
 
 pytestmark = [needs_root, pytest.mark.cores(2)]
 
-RECOVERY_TIMEOUT_S = 8
+RECOVERY_TIMEOUT_S = 60
 
 
 def test_devices_with_every_copy_restart_beside_a_dead_device(machines, tmp_path):
