@@ -7,5 +7,5 @@
 - **Options.** Exempting a tmpfs misses `PrivateTmp`, which is a directory on a disk. Adding the directory's inode to the hash admits an older copy after the directory's
   deletion, which was the attempt's own case. Without the record, a current file and an older copy leave the same evidence.
 - **Fix.** The attempt is reverted, because refusing current pools in plain use is worse than serving an older copy after two faults.
-- **Cost.** D4 again includes a lost record on the same machine.
-- **Test.** `test_current_pool_file_opens_without_its_record`. `test_older_copy_without_its_record_is_refused` is a strict expected failure again.
+- **Cost.** D4 again included a lost record on the same machine, until the file's directory got a second record.
+- **Test.** `test_current_pool_file_opens_without_its_record`.

@@ -16,7 +16,7 @@ from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, Rack, is_runn
                          needs_root, wait_until)
 from stored_files import Machine, copy_file, kill_pool_holder, zero_page
 from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
-from test_generation_records import create_stale_copy
+from test_generation_records import create_stale_copy, write_value
 from test_kept_pool import (SNAPSHOT, assert_restarts_in_memory, crash_pool_process, keep_pool,
                             list_memory_pools, list_session_pids, save_value)
 from test_missing_pool import remove_shared_memory
@@ -213,10 +213,32 @@ def test_current_pool_file_opens_without_its_record(create_rack, tmp_path, state
         rack.run_command("down")
 
 
-@mark_known_issue("The copy is identical to a current file from another machine.")
 def test_older_copy_without_its_record_is_refused(create_rack, tmp_path, state_directory):
     rack = create_rack()
     replace_with_older_copy(rack, tmp_path)
     shutil.rmtree(state_directory / "rackpool-generations-0")
-    expect_promise(rack.run_command("list", check=False).returncode == EXIT_CORRUPT,
-                   "the older copy is served")
+    assert rack.run_command("list", check=False).returncode == EXIT_CORRUPT
+
+
+def test_copy_from_before_a_restore_is_refused_without_its_record(create_rack, tmp_path,
+                                                                  state_directory):
+    rack = create_rack()
+    write_value(rack, tmp_path / "pool", b"old")
+    copy_file(tmp_path / "pool", tmp_path / "copy")
+    rack.run_command("restore", tmp_path / "pool")
+    write_value(rack, tmp_path / "pool", b"new")
+    (tmp_path / "copy").rename(tmp_path / "pool")
+    shutil.rmtree(state_directory / "rackpool-generations-0")
+    rack.expect_error(EXIT_CORRUPT, "from before a restore", "list")
+    rack.run_command("restore", tmp_path / "pool")
+    assert rack.run_command("list").stdout == b"key\n"
+
+
+@mark_known_issue("The copy is identical to a current file from another machine.")
+def test_older_copy_at_a_new_path_without_its_record_is_refused(create_rack, tmp_path,
+                                                                state_directory):
+    create_stale_copy(create_rack(), tmp_path / "pool", tmp_path / "copy")
+    shutil.rmtree(state_directory / "rackpool-generations-0")
+    result = create_rack().run_command("up", nodes=1, pool_file=tmp_path / "copy", check=False)
+    assert result.returncode in (0, EXIT_CORRUPT), result.stderr
+    expect_promise(result.returncode == EXIT_CORRUPT, "the older copy is served")

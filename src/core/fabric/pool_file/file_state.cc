@@ -5,6 +5,7 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/pool_file/file_contents.h"
+#include "core/fabric/pool_file/generation_attribute.h"
 #include "core/fabric/pool_file/generation_record.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/pool_file/session_record.h"
@@ -35,13 +36,18 @@ Status verify_generation(const PoolFile& file, const Superblock& superblock) {
   if (superblock.instance_id == 0) return {};
   RACKPOOL_ASSIGN(record, load_generation_record(get_record_user(file.get_descriptor()),
                                                  superblock.instance_id));
+  const std::filesystem::path path = file.get_real_path();
+  if (const std::uint64_t generation = load_generation_attribute(path, superblock.instance_id);
+      generation > record.generation) {
+    record = {.generation = generation, .pool_path = path};
+  }
   if (superblock.generation >= record.generation) return {};
   if (record.generation == GenerationRecord::kRetiredGeneration)
     return make_restorable_error(file.get_path(), "is stale: it is a copy from before a restore");
   return make_restorable_error(
       file.get_path(),
-      concatenate("is stale: it has generation ", superblock.generation, ", but this machine has ",
-                  "used generation ", record.generation, " at ", record.pool_path));
+      concatenate("is stale: it has generation ", superblock.generation, ", but generation ",
+                  record.generation, " has been used at ", record.pool_path));
 }
 
 // A live writer compares the round counts itself.

@@ -3,6 +3,7 @@
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "core/fabric/pool_file/file_contents.h"
+#include "core/fabric/pool_file/generation_attribute.h"
 #include "core/fabric/pool_file/generation_record.h"
 #include "core/fabric/pool_file/pool_snapshot.h"
 #include "core/fabric/pool_file/record_directory.h"
@@ -40,6 +41,11 @@ Status end_restore(const PoolFile& file) {
   RACKPOOL_ASSIGN(checksum, compute_control_checksum(file));
   RACKPOOL_TRY(
       retire_generation_records(get_record_user(file.get_descriptor()), file.get_real_path()));
+  if (const std::uint64_t instance_id = read_intact_superblock(file).instance_id;
+      load_generation_attribute(file.get_real_path(), instance_id) != 0) {
+    store_generation_attribute(file.get_real_path(), instance_id,
+                               GenerationRecord::kRetiredGeneration);
+  }
   RACKPOOL_TRY(write_superblock(file, {.pool_id = file.get_geometry().pool_id,
                                        .instance_id = get_system_runtime().get_random() | 1,
                                        .generation = 1,

@@ -6,6 +6,7 @@
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "core/fabric/pool_file/file_contents.h"
+#include "core/fabric/pool_file/generation_attribute.h"
 #include "core/fabric/pool_file/generation_record.h"
 #include "core/fabric/pool_file/pool_snapshot.h"
 #include "core/fabric/pool_file/session_record.h"
@@ -119,7 +120,10 @@ GenerationRecord WriteSession::make_record() const {
 // A pool in memory or on a device must not depend on a disk.
 Status WriteSession::store_record(bool is_durable) const {
   Status status = store_generation_record(user_id_, make_record(), is_durable);
-  return is_on_disk_ ? status : Status{};
+  if (!is_on_disk_) return {};
+  if (superblock_.generation > load_generation_attribute(real_path_, superblock_.instance_id))
+    store_generation_attribute(real_path_, superblock_.instance_id, superblock_.generation);
+  return status;
 }
 
 // The record has the renewals of any writer that was killed.
