@@ -47,13 +47,17 @@ after its pool has gone with an extended lock. Each extension also opens and wri
 | Every new pool's `acquire_lock` waits at first | In the first 1.5 s of every pool, free locks would exceed their timeouts, and fail inside read sections |
 | `create_pool` always takes 1.5 s | It would also cover other machines, but a start takes 40 times as long, to protect a lock of what is by name another rack |
 | The first `extend` waits | A `Lock` does not know whether its thread is in a read section, where that wait fences the node |
-| The record has the extension's length | Any rack with a long `renew_deadline` could then block the creation of the user's other pools for that long |
+| Each node blocks the recorded names when it joins | It was written and discarded. It misses the nodes of other machines, and an unrelated rack's lock of the same name times out |
 | The record is on a disk, where a logout does not delete it | A write could wait for that disk, and let the lock end |
 
-**What remains (V1).** The new pool is created on another machine or by another user than the holder's, or has several devices. The holder's rack directory had no `pool` link, or a logout
-deleted the record. Or the lost pool's extension exceeds 2 s. Without a record, only the unconditional wait would help, and only for the default settings.
+**Longer extensions and several devices.** The record at first lacked the extension's length, so that no rack could block the user's other pools for long. A second reader found that an
+extension never exceeds 6 s. The record now has it, and the creation of a root shard waits too. A creation can thus wait for up to 6.5 s. The expected failure for a long extension required that
+`acquire_lock` fail, even after the extension. `VanishedPoolTest.LockWaitsForALongExtensionOfADeletedPoolInAnotherDirectory` replaces it, and requires that the grant follow the extension's end.
+
+**What remains (V1).** The new pool is created on another machine or by another user than the holder's, or before the old one vanishes. The holder's rack directory had no `pool` link, or a logout
+deleted the record. Without a record, only an unconditional wait would help. A directory that all users share would let any user delay every other's pools.
 
 No wait is a complete fix. A new pool has the same state whether an unrelated pool exists or vanishes later. If it vanishes
-after the wait, its holder's extension overlaps the new holder all the same.
+after the wait, its holder's extension overlaps the new holder all the same. To exclude that, every grant would have to ask every other pool, on any machine.
 
-`KnownPoolFileIssueTest.LockWaitsForALongExtensionOfADeletedPoolInAnotherDirectory` is expected to fail.
+`KnownPoolFileIssueTest.LockWaitsForTheExtensionOfAPoolThatVanishesAfterItsCreation` is expected to fail.

@@ -11,20 +11,23 @@ namespace {
 
 using KnownPoolFileIssueTest = RackFixture;
 
-TEST_F(KnownPoolFileIssueTest, LockWaitsForALongExtensionOfADeletedPoolInAnotherDirectory) {
+// The same holds for a pool on another machine, which has no record of the extension.
+TEST_F(KnownPoolFileIssueTest, LockWaitsForTheExtensionOfAPoolThatVanishesAfterItsCreation) {
   constexpr Key kName{"tenant", "lock"};
   create_rack({.renew_deadline = 30s});
-  Node old_node = join_node(0);
-  Session old_session = get_or_throw(old_node.open_session());
-  Lock lock = get_or_throw(old_session.acquire_lock(kName, 10s));
-  ASSERT_THAT(lock.extend(), IsOk());
-  std::filesystem::remove(directory_ / "pool");
   const TemporaryDirectory new_directory("/dev/shm");
   ASSERT_THAT(create_pool(new_directory.get_path() / "pool", {.pool_bytes = 16 * kMebibyte}),
               IsOk());
   Node node = get_or_throw(Node::join({.location = {new_directory.get_path()}}));
   Session session = get_or_throw(node.open_session());
-  const bool has_second_holder = session.acquire_lock(kName, 0s).has_value();
+  Node old_node = join_node(0);
+  Session old_session = get_or_throw(old_node.open_session());
+  Lock lock = get_or_throw(old_session.acquire_lock(kName, 10s));
+  const auto start_time = std::chrono::steady_clock::now();
+  const Duration extension = get_or_throw(lock.extend());
+  std::filesystem::remove(directory_ / "pool");
+  const bool has_second_holder = session.acquire_lock(kName, 0s).has_value() &&
+                                 std::chrono::steady_clock::now() - start_time < extension;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_holder), "has_second_holder");
 }
 

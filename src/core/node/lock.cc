@@ -304,12 +304,13 @@ Status Lock::check_held() const {
 
 Result<Duration> Lock::extend() {
   RACKPOOL_TRY(check_held());
+  const Duration extension = state_->member->membership.get_timing().lock_extension;
   if (const std::filesystem::path& directory = state_->member->rack_directory; !directory.empty()) {
     state_->recorded_pool_path = directory / "pool";
-    record_lock_extension(state_->recorded_pool_path, state_->fencing_token);
+    record_lock_extension(state_->recorded_pool_path, state_->fencing_token, extension);
   }
   if (!get_checked(state_->grant).extend()) return state_->member->make_fenced_error();
-  return state_->member->membership.get_timing().lock_extension;
+  return extension;
 }
 
 Status Lock::unlock() {

@@ -7,6 +7,7 @@
 #include "core/fabric/pool_file/generation_record.h"
 #include "core/heap/segment_state.h"
 #include "core/pool/creation/initial_words.h"
+#include "core/pool/extension_record.h"
 
 namespace rackpool {
 namespace {
@@ -96,7 +97,9 @@ Status fill_initial_memory(const ShardMap& map, ShardId shard, std::byte* memory
       offset = extent_end;
     }
   }
-  if (shard == kRootShard) record_token_bound(map);
+  if (shard != kRootShard) return {};
+  record_token_bound(map);
+  wait_for_extensions_of_missing_pools();
   return {};
 }
 

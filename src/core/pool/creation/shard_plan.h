@@ -16,6 +16,7 @@ namespace rackpool {
                                                 std::uint32_t device_count);
 
 // Stores the words of a new pool that belong to `shard` in `memory`, a replica's zeroed image.
+// For the root, it also waits for the extended locks of vanished pools.
 [[nodiscard]] Status fill_initial_memory(const ShardMap& map, ShardId shard, std::byte* memory);
 
 }  // namespace rackpool
