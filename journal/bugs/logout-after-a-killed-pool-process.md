@@ -10,6 +10,9 @@
   file open, and saves it at the deletion or at `SIGTERM`. It recreates the session record, which logind deletes too.
 - **What stays.** `SIGKILL` for the holder as well, as for a whole cgroup. A default `pool.file` for users would close that case, but a slow disk then fences nodes,
   and a power failure needs `restore`.
+- **A further reading** found two kinds of memory that the argument omits, and neither is a fix. logind spares another tmpfs, such as `/tmp` on some distributions, and a file that belongs to one of the
+  user's subordinate ids. The first is a `pool.file` that the user can already name, and the second needs `/etc/subuid` and a setuid helper, so a machine may have neither. No other kernel object holds
+  a file without a process: descriptors in a socket are collected with it, the descriptor store ends with the user's manager, and a key holds 1 MiB.
 - **Cost.** One more process for a user's pool in memory.
 - **Tests.** `test_pool_of_a_killed_pool_process_survives_a_logout` and `test_holder_saves_the_pool_without_a_command`;
   `test_pool_without_any_process_survives_a_logout` is a strict expected failure. `test_pool_that_was_deleted_at_logout_is_not_replaced` now kills the holder too.

@@ -11,6 +11,9 @@
   would refuse an intact pool, and one `syncfs` of another program erases the mark. After that, a lost write and a write that was never made leave the same bytes and the same kernel state.
   Certain detection would need a checksum of every page outside the file, updated atomically with each store. Refusing every file
   whose writer was killed would break the promise that values survive that kill.
+- **A further reading** confirms that nothing can be learnt afterwards, but the checksum is possible, so this is a cost and no impossibility. Lost objects already read as `corrupt`. For the words, one sum of
+  hashes in the session record would do, verified only after a kill that left no holder. Each thread would have to record its pending change before each atomic, and every other writer of the file would have to
+  maintain the sum: `resize`, the stop of a killed pool, the raising of tokens, and executors of 0.3.0, which cannot. One omission refuses an intact pool after a kill, which is worse than this issue. It was not built.
 - **Cost.** One system call after each launch of an executor, and those of the holder.
 - **Tests.** `test_node_reports_a_failed_write_back_that_its_killed_executor_missed` and `test_stop_reports_a_failed_write_back_after_a_kill_of_the_pool_process`;
   `test_stop_reports_a_failed_write_back_while_no_process_had_the_file_open` is a strict expected failure.
