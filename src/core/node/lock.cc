@@ -6,7 +6,7 @@
 #include "core/node/access.h"
 #include "core/node/retry_limit.h"
 #include "core/node/session_state.h"
-#include "core/pool/extension_record.h"
+#include "core/pool/creation/extension_record.h"
 #include "rackpool/session.h"
 
 namespace rackpool {

@@ -6,8 +6,8 @@
 #include "core/base/runtime.h"
 #include "core/fabric/pool_file/generation_record.h"
 #include "core/heap/segment_state.h"
+#include "core/pool/creation/extension_record.h"
 #include "core/pool/creation/initial_words.h"
-#include "core/pool/extension_record.h"
 
 namespace rackpool {
 namespace {

@@ -1,4 +1,4 @@
-#include "core/pool/extension_record.h"
+#include "core/pool/creation/extension_record.h"
 
 #include <fcntl.h>
 #include <unistd.h>
