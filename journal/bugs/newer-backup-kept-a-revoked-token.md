@@ -8,7 +8,7 @@
 
 **Fix.** A marker without its token revokes that token, and the import reports it.
 
-**Cost.** A damaged export that has lost a token but kept its marker revokes it too, which is the safe error. Exports of 0.3.0 have no markers, so
+**Cost.** A damaged export that has lost a token but kept its marker revokes it too, which seemed the safe error, [but was not](incomplete-export-revoked-valid-tokens.md). Exports of 0.3.0 have no markers, so
 they only add tokens.
 
 **Test.** `test_newer_backup_revokes_the_tokens_of_an_older_one`.

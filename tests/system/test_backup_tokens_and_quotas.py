@@ -2,8 +2,11 @@
 
 import hashlib
 import json
+import mmap
 
 import pytest
+
+from rack_driver import EXIT_CORRUPT
 
 
 def create_token(rack, tenant="acme"):
@@ -63,6 +66,31 @@ def test_newer_backup_revokes_the_tokens_of_an_older_one(make_rack):
     later_id = create_token(source)
     assert f"Revoked token {revoked_id}" in import_all_tenants(target, export_all_tenants(source))
     assert list_tokens(target) == [later_id]
+
+
+def damage_every_copy(rack, text):
+    with open(rack.directory / "pool", "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        assert memory.find(text, 0) >= 0
+        while (position := memory.find(text, 0)) >= 0:
+            memory[position + len(text) - 1] ^= 1
+
+
+@pytest.mark.parametrize("imports_rescue_first", [False, True])
+def test_incomplete_export_revokes_only_revoked_tokens(make_rack, imports_rescue_first):
+    source, target = make_rack(1, "32MiB"), make_rack(1, "32MiB")
+    damaged_id, revoked_id, valid_id = [create_token(source) for _ in range(3)]
+    unlisted_id = create_token(source, "unlisted")
+    backup = export_all_tenants(source)
+    source.run_command("token", "revoke", revoked_id, tenant="acme")
+    # The key of the first token, and that of the last one's list.
+    damage_every_copy(source, b"#" + bytes.fromhex(damaged_id))
+    damage_every_copy(source, b"\0tokensunlisted")
+    rescue = source.run_command("export", "--all-tenants", "-", check=False)
+    assert rescue.returncode == EXIT_CORRUPT and "can lack revocations" in rescue.stderr
+    for export in [rescue.stdout, backup] if imports_rescue_first else [backup, rescue.stdout]:
+        import_all_tenants(target, export)
+    assert sorted(list_tokens(target)) == sorted([damaged_id, valid_id])
+    assert list_tokens(target, "unlisted") == [unlisted_id]
 
 
 def test_token_limit_of_one_tenant_skips_no_other_tenant(make_rack):

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "core/base/errors.h"
+#include "core/node/scan_amender.h"
 
 namespace rackpool::gateway {
 namespace {
@@ -249,16 +250,45 @@ Status revoke_tokens(Session& session, std::string_view tenant,
   return status;
 }
 
+void collect_token_hashes(std::string_view name, Bytes value, std::set<TokenHash>& hashes) {
+  const std::vector<TokenHash> found = decode_hashes(
+      name.size() > kMaxTenantBytes
+          ? name.substr(kMaxTenantBytes)
+          : std::string_view(reinterpret_cast<const char*>(value.data()), value.size()));
+  hashes.insert(found.begin(), found.end());
+}
+
+Result<std::vector<std::string>> find_revoked_tokens(Session& session,
+                                                     const std::set<TokenHash>& hashes) {
+  std::vector<std::string> names;
+  names.reserve(hashes.size());
+  std::vector<Lookup> lookups;
+  lookups.reserve(hashes.size());
+  for (const TokenHash& hash : hashes)
+    lookups.push_back({{kTokenTenant, names.emplace_back(make_token_name(hash))}});
+  constexpr std::size_t kBatchSize = 512;
+  for (std::span rest(lookups); !rest.empty();
+       rest = rest.subspan(std::min(rest.size(), kBatchSize)))
+    RACKPOOL_TRY(look_up_values(session, rest.first(std::min(rest.size(), kBatchSize))));
+  std::vector<std::string> revoked_names;
+  for (const Lookup& lookup : lookups) {
+    if (has_error(lookup.result, ErrorCode::not_found)) revoked_names.emplace_back(lookup.key.name);
+  }
+  return revoked_names;
+}
+
 // Revocations come first, to make room. The markers of the export's valid tokens come last, since
 // they would make those look revoked.
 Status import_tokens(Session& session, const TokenValues& values, const TokenReporter& report) {
+  // Otherwise a token or a list that `values` lacks may only be lost.
+  const bool is_complete = !values.contains(kIncompleteExportName);
   std::vector<TokenHash> valid_hashes;
   for (const auto& [name, value] : values) {
     if (name.size() != kMaxTenantBytes + sizeof(TokenHash)) continue;
     const TokenHash hash = decode_hashes(name.substr(kMaxTenantBytes))[0];
-    if (const auto token = values.find(make_token_name(hash));
-        token != values.end() && token->second) {
-      if (name[0] == kMarkerFiller) valid_hashes.push_back(hash);
+    const auto token = values.find(make_token_name(hash));
+    if (token != values.end() ? token->second.has_value() : !is_complete) {
+      if (is_complete && name[0] == kMarkerFiller) valid_hashes.push_back(hash);
       continue;
     }
     RACKPOOL_TRY(mark_hashes(session, {&hash, 1}));

@@ -7,6 +7,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,13 +47,23 @@ struct Credentials {
 [[nodiscard]] Status revoke_tokens(Session& session, std::string_view tenant,
                                    const std::optional<std::string>& id);
 
-// The values of kTokenTenant in an export, by key. nullopt stands for one erased during the export.
+// An export that has skipped damaged values erases this key of kTokenTenant, which no pool has. It
+// also erases the key of each token that it knows to be revoked.
+inline constexpr std::string_view kIncompleteExportName = kTokenTenant;
+// Adds the tokens that a value of kTokenTenant names, whether valid or not, to `hashes`.
+void collect_token_hashes(std::string_view name, Bytes value, std::set<TokenHash>& hashes);
+// Returns the key names of those of `hashes` that are revoked, omitting any that it cannot read.
+[[nodiscard]] Result<std::vector<std::string>> find_revoked_tokens(
+    Session& session, const std::set<TokenHash>& hashes);
+
+// The values of kTokenTenant in an export, by key. nullopt stands for one that the export erases.
 using TokenValues = std::map<std::string, std::optional<std::string>, std::less<>>;
 using TokenReporter =
     std::function<void(std::string_view tenant, const TokenHash& hash, bool is_revoked)>;
 // Adds the valid tokens of `values`, except those that this pool has revoked, and revokes those
-// whose marker alone is in `values`. It keeps the pool's other tokens. Calls `report` for each that
-// it restores or skips, and with an empty `tenant` for each that it revokes.
+// that `values` erases, or of which a complete export has only the marker. It keeps the pool's
+// other tokens. Calls `report` for each that it restores or skips, and with an empty `tenant` for
+// each that it revokes.
 [[nodiscard]] Status import_tokens(Session& session, const TokenValues& values,
                                    const TokenReporter& report);
 

@@ -205,6 +205,7 @@ class ScannedSection {
   Status add_entry(Part& part, const ScanEntry& entry, std::uint64_t expiry_time) {
     if (quotas_) quotas_->find_quota(entry, part.quotas);
     if (entry.key.tenant == kQuotaTenant) return {};
+    tokens_.add_entry(entry);
     if (part.payload.size() >= kBackupBlockBytes) {
       RACKPOOL_TRY(writer_.write_block(part.payload));
       part.payload.clear();
@@ -239,11 +240,26 @@ class ScannedSection {
     }
     return writer_.write_block("");
   }
+  // Ends the section that follows. `session` is as in TokenExport.
+  Status end_amendments(Session* session, ExportSummary& summary) {
+    if (quotas_ && !summary.completeness) {
+      RACKPOOL_ASSIGN(has_tokens, tokens_.write_incomplete_records(session, writer_));
+      if (has_tokens) {
+        summary.warnings.emplace_back(
+            "the export can lack revocations of tokens; after importing it and an older backup, "
+            "check 'rackpool token list'");
+      }
+    }
+    RACKPOOL_TRY(writer_.write_block(""));
+    return writer_.synchronise_file();
+  }
 
  private:
   BackupWriter& writer_;
   ScannedKeys* keys_;
+  // Set in an export of all tenants.
   std::optional<QuotaExport> quotas_;
+  TokenExport tokens_;
   std::atomic<std::uint64_t> value_count_ = 0;
 };
 
@@ -345,8 +361,7 @@ Result<ExportSummary> export_values(Node& node, const std::string& tenant, Backu
     RACKPOOL_TRY(section.end_section(summary));
   }
   for (RecordSpool& spool : spools) RACKPOOL_TRY(spool.copy_records(writer));
-  RACKPOOL_TRY(writer.write_block(""));
-  RACKPOOL_TRY(writer.synchronise_file());
+  RACKPOOL_TRY(section.end_amendments(&session, summary));
   return summary;
 }
 
@@ -364,8 +379,7 @@ Result<ExportSummary> export_pool_file(const std::filesystem::path& path, const 
   RACKPOOL_TRY(section.finish_part(std::move(part)));
   if (section.get_value_count() == 0) return make_empty_error(tenant, summary.completeness);
   RACKPOOL_TRY(section.end_section(summary));
-  RACKPOOL_TRY(writer.write_block(""));
-  RACKPOOL_TRY(writer.synchronise_file());
+  RACKPOOL_TRY(section.end_amendments(/*session=*/nullptr, summary));
   return summary;
 }
 

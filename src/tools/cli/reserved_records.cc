@@ -40,6 +40,27 @@ Result<std::size_t> QuotaExport::write_records(BackupWriter& writer) const {
   return unnamed_count;
 }
 
+void TokenExport::add_entry(const ScanEntry& entry) {
+  if (entry.key.tenant != gateway::kTokenTenant) return;
+  const std::scoped_lock lock(mutex_);
+  gateway::collect_token_hashes(entry.key.name, entry.value, hashes_);
+}
+
+Result<bool> TokenExport::write_incomplete_records(Session* session, BackupWriter& writer) const {
+  std::vector<std::string> names;
+  if (session != nullptr && !hashes_.empty()) {
+    RACKPOOL_ASSIGN(revoked_names, gateway::find_revoked_tokens(*session, hashes_));
+    names = std::move(revoked_names);
+  }
+  names.emplace_back(gateway::kIncompleteExportName);
+  for (const std::string& name : names) {
+    std::string payload;
+    append_record({{gateway::kTokenTenant, name}}, payload);
+    RACKPOOL_TRY(writer.write_block(payload));
+  }
+  return !hashes_.empty();
+}
+
 void ReservedImport::add_record(const BackupRecord& record) {
   if (!is_reserved_tenant(record.key.tenant)) return;
   const std::scoped_lock lock(mutex_);

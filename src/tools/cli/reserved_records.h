@@ -32,6 +32,20 @@ class QuotaExport {
   QuotasByTenant quotas_;
 };
 
+// Keeps an import from taking a token that the export could not read for a revoked one.
+class TokenExport {
+ public:
+  // Thread-safe. It ignores an entry of another tenant.
+  void add_entry(const ScanEntry& entry);
+  // Writes the amendments of an export that has skipped damaged values. Without a `session`, they
+  // revoke no token. Returns whether the export has any token.
+  [[nodiscard]] Result<bool> write_incomplete_records(Session* session, BackupWriter& writer) const;
+
+ private:
+  std::mutex mutex_;
+  std::set<gateway::TokenHash> hashes_;
+};
+
 // Collects the records that `import` must not simply save.
 class ReservedImport {
  public:
