@@ -6,6 +6,34 @@
 #include "core/base/backoff.h"
 
 namespace rackpool {
+namespace {
+
+// A charge's position among this node's waiters for one account.
+class Ticket {
+ public:
+  explicit Ticket(TenantAccount& account)
+      : first_number_(account.first_ticket), number_(account.next_ticket++) {}
+  Ticket(const Ticket&) = delete;
+  ~Ticket() {
+    std::uint64_t expected = number_;
+    first_number_.compare_exchange_strong(expected, TenantAccount::kNoTicket);
+  }
+
+  [[nodiscard]] bool is_first() const { return number_ <= first_number_.load(); }
+  // Makes later tickets wait. Each waiter repeats it, since the end of the first names no
+  // successor.
+  void announce_wait() {
+    std::uint64_t first = first_number_.load();
+    while (number_ < first && !first_number_.compare_exchange_weak(first, number_)) {
+    }
+  }
+
+ private:
+  std::atomic<std::uint64_t>& first_number_;
+  const std::uint64_t number_;
+};
+
+}  // namespace
 
 TenantAccount& QuotaWriter::find_account(TenantId tenant) {
   auto entry = recent_accounts_.find(tenant);
@@ -63,18 +91,39 @@ bool QuotaWriter::admit_pending_blocks(TenantAccount& account, const Charge& cha
     pending.bytes = bytes;
     return true;
   }
-  const PoolParameters& parameters = layout_.parameters;
-  Backoff backoff(runtime_, parameters.tick_interval / 2, parameters.lease_duration / 8);
-  while (true) {
-    const auto decision = accounts_.charge_table(account, bytes, charge.max_block_bytes);
-    if (decision == TenantAccounts::Decision::admitted) {
-      pending.bytes = bytes;
-      return true;
+  const bool is_admitted = charge.may_wait
+                               ? wait_for_admission(account, charge, wait_duration)
+                               : accounts_.charge_table(account, bytes, charge.max_block_bytes) ==
+                                     TenantAccounts::Decision::admitted;
+  if (is_admitted) pending.bytes = bytes;
+  return is_admitted;
+}
+
+// Without an order, the threads whose writes end would charge again before any waiter wakes.
+bool QuotaWriter::wait_for_admission(TenantAccount& account, const Charge& charge,
+                                     Duration& wait_duration) {
+  using Decision = TenantAccounts::Decision;
+  constexpr int kMaxLeaseCount = 5;
+  const Duration lease_duration = layout_.parameters.lease_duration;
+  const Duration min_delay = layout_.parameters.tick_interval / 2;
+  Backoff backoff(runtime_, min_delay, std::max(lease_duration / 64, min_delay));
+  Ticket ticket(account);
+  std::uint64_t admitted_count = account.admitted_ticket_count.load();
+  Duration timeout = lease_duration;
+  for (bool has_waited = false;; has_waited = true) {
+    if (const std::uint64_t count = account.admitted_ticket_count.load();
+        std::exchange(admitted_count, count) != count)
+      timeout = std::min(wait_duration + lease_duration, kMaxLeaseCount * lease_duration);
+    const bool is_last_attempt = wait_duration >= timeout;
+    const bool is_first = ticket.is_first();
+    if (is_first || is_last_attempt) {
+      const Decision decision = accounts_.charge_table(
+          account, static_cast<std::int64_t>(charge.bytes), charge.max_block_bytes);
+      if (decision == Decision::admitted && has_waited) ++account.admitted_ticket_count;
+      if (decision != Decision::contended || is_last_attempt) return decision == Decision::admitted;
     }
-    if (decision == TenantAccounts::Decision::refused || !charge.may_wait ||
-        wait_duration >= parameters.lease_duration)
-      return false;
-    const Duration delay = backoff.get_next_delay();
+    ticket.announce_wait();
+    const Duration delay = is_first ? backoff.get_next_delay() : min_delay;
     const TimePoint sleep_time = runtime_.get_time();
     runtime_.sleep_for(delay);
     wait_duration += std::max(delay, runtime_.get_time() - sleep_time);

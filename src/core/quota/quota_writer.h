@@ -16,7 +16,8 @@ class QuotaWriter {
     // The sum of the blocks, and the largest of them.
     std::uint64_t bytes;
     std::uint64_t max_block_bytes;
-    // Whether it waits, for up to a lease, for pending writes that keep it from fitting.
+    // Whether it waits for pending writes that keep it from fitting: until no earlier waiter of
+    // this node has been admitted for a lease, and at most for five.
     bool may_wait;
   };
 
@@ -84,6 +85,8 @@ class QuotaWriter {
   TenantAccount& find_account(TenantId tenant);
   void forget_accounts();
   bool admit_pending_blocks(TenantAccount& account, const Charge& charge, Duration& wait_duration);
+  // Repeats TenantAccounts::charge_table while the charge is contended, in the order of arrival.
+  bool wait_for_admission(TenantAccount& account, const Charge& charge, Duration& wait_duration);
   // Returns whether `changes` fit the budgets beside the account's unflushed ones.
   [[nodiscard]] bool is_within_budget(const TenantAccount& account, const TenantUsage& changes,
                                       std::int64_t byte_budget) const;

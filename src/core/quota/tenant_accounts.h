@@ -25,6 +25,7 @@ struct TenantAccount : std::enable_shared_from_this<TenantAccount> {
   // In `recount_phase`. RecountWord::get_phase returns neither.
   static constexpr std::uint64_t kNoChanges = 0;
   static constexpr std::uint64_t kSeveralPhases = 1;
+  static constexpr std::uint64_t kNoTicket = UINT64_MAX;
 
   // Sessions use different stripes, so that they seldom write the same line.
   struct alignas(kLineBytes) Stripe {
@@ -68,6 +69,11 @@ struct TenantAccount : std::enable_shared_from_this<TenantAccount> {
   // Its OwnQuota at that time, for error messages.
   std::atomic<std::int64_t> own_max_bytes{0};
   std::atomic<std::int64_t> own_max_key_count{0};
+  // The order of this node's charges that wait for pending writes: the next ticket, the lowest that
+  // waits or kNoTicket, and how many have been admitted.
+  std::atomic<std::uint64_t> next_ticket{0};
+  std::atomic<std::uint64_t> first_ticket{kNoTicket};
+  std::atomic<std::uint64_t> admitted_ticket_count{0};
   // Before this time, a refusal is final; see core/node/expiry_search.h.
   std::atomic<TimePoint> next_search_time{};
   // The phase of the recount word before the changes that no flush has compared with it yet.

@@ -130,6 +130,39 @@ TEST(OwnQuotaTest, NewQuotaCountsTheKeysOfAReplacedEntry) {
   });
 }
 
+// The values take 7/8 of the quota, and the threads would have 1/4 of it pending.
+TEST(OwnQuotaTest, ConcurrentOverwritesNearTheQuotaStarveNoThread) {
+  constexpr int kThreadCount = 4;
+  constexpr std::size_t kBlockBytes = 4096;
+  Configuration configuration = make_configuration(1, 256, 1024);
+  configuration.schedule.round_trip = 10ms;
+  run_rack(configuration, [](World& world, Rack& rack) {
+    const std::vector<std::byte> value(kBlockBytes - 128);
+    const auto publish_values = [&](Session& session, int number) {
+      const std::array names{std::to_string(2 * number), std::to_string(2 * number + 1)};
+      std::array<Write, 2> writes{
+          {{{kLimitedTenant, names[0]}, value}, {{kLimitedTenant, names[1]}, value}}};
+      const Status status = session.put_atomic(writes);
+      EXPECT_TRUE(status) << status.error().describe();
+    };
+    rack.run_on_node(NodeId{0}, [&](Node& node) {
+      Session session = node.open_session().value();
+      EXPECT_TRUE(set_own_quota(session, kLimitedTenant, 32 * kBlockBytes, /*max_key_count=*/0));
+      for (int number = 0; number < 14; ++number) publish_values(session, number);
+    });
+    NodeProcess& node = rack.get_process(NodeId{0});
+    std::vector<const Task*> tasks;
+    tasks.reserve(kThreadCount);
+    for (int number = 0; number < kThreadCount; ++number) {
+      tasks.push_back(&world.scheduler.start_task(node.process, "writer", [&, number] {
+        Session session = node.node->open_session().value();
+        for (int count = 0; count < 100; ++count) publish_values(session, number);
+      }));
+    }
+    for (const Task* task : tasks) world.scheduler.join_task(*task);
+  });
+}
+
 Configuration make_slow_sweep_configuration() {
   Configuration configuration = make_configuration(1, 64, 1 << 20);
   configuration.schedule.round_trip = 10ms;
