@@ -1,6 +1,7 @@
 #include "core/node/session_state.h"
 
 #include <algorithm>
+#include <set>
 
 #include "core/base/errors.h"
 #include "core/base/placeholder.h"
@@ -55,6 +56,16 @@ ExpiryTime find_earliest_expiry(std::span<const Lookup> lookups) {
     if (get_expiry(lookup) != ExpiryTime::never) time = std::min(time, get_expiry(lookup));
   }
   return time;
+}
+
+bool has_expired_at(const Lookup& lookup, ExpiryTime time) {
+  return find_earliest_expiry({&lookup, 1}) <= time;
+}
+
+void hide_values_until(std::span<Lookup> lookups, ExpiryTime time) {
+  for (Lookup& lookup : lookups) {
+    if (has_expired_at(lookup, time)) hide_value(lookup);
+  }
 }
 
 void hide_placeholders(std::span<Lookup> lookups) {
@@ -319,12 +330,9 @@ Status SessionState::hide_expired_publishes(std::span<Lookup> lookups) {
 }
 
 Result<bool> SessionState::hide_expired_values(std::span<Lookup> lookups, ExpiryTime time) {
-  const auto has_expired = [&](const Lookup& lookup) {
-    return find_earliest_expiry({&lookup, 1}) <= time;
-  };
   std::vector<Lookup> expired_lookups;
   for (const Lookup& lookup : lookups) {
-    if (has_expired(lookup)) expired_lookups.push_back({lookup.key});
+    if (has_expired_at(lookup, time)) expired_lookups.push_back({lookup.key});
   }
   if (expired_lookups.empty()) return true;
   // This erases them, unless a write that had checked the expiry in time has replaced one.
@@ -334,9 +342,7 @@ Result<bool> SessionState::hide_expired_values(std::span<Lookup> lookups, Expiry
     if (!has_error(lookup.result, ErrorCode::not_found))
       return tl::unexpected(lookup.result.error());
   }
-  for (Lookup& lookup : lookups) {
-    if (has_expired(lookup)) hide_value(lookup);
-  }
+  hide_values_until(lookups, time);
   return true;
 }
 
@@ -355,7 +361,26 @@ Result<bool> SessionState::hide_overdue_values(std::span<Lookup> lookups, Expiry
   RACKPOOL_ASSIGN(bounds, member_->clock.estimate_time());
   const Duration pass_time = bounds.lower - (member_->runtime.get_uptime() - pass_start_uptime_);
   const Duration overdue_time = std::max(pass_time - kMaxExpiryDelay, Duration::zero());
-  return hide_expired_values(lookups, std::max(reached_time, round_time_down(overdue_time)));
+  const ExpiryTime time = std::max(reached_time, round_time_down(overdue_time));
+  // A write that had checked the expiry in time may have replaced one, unless that is a tombstone.
+  // Its key has then existed at the instant, even if it is absent by now.
+  std::vector<Key> keys;
+  std::vector<Version> versions;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> seen_versions;
+  for (const Lookup& lookup : lookups) {
+    if (!has_expired_at(lookup, time) || lookup.result->expiry == PoolClock::kPastTime) continue;
+    const Version version = lookup.result->version;
+    if (!seen_versions.emplace(version.writer, version.sequence).second) continue;
+    keys.push_back(lookup.key);
+    versions.push_back(version);
+  }
+  if (!keys.empty()) {
+    const Status status = writer_.erase_expired_values(keys, versions);
+    if (has_error(status, ErrorCode::conflict)) return false;
+    RACKPOOL_TRY(status);
+  }
+  hide_values_until(lookups, time);
+  return true;
 }
 
 // A valid pass has found the atomic versions that its keys had when it began. So have the other

@@ -52,7 +52,7 @@ class SessionState : public ProcessLocalState<SessionState> {
   // false, with `lookups` unchanged, if one of those keys has a value again.
   [[nodiscard]] Result<bool> hide_expired_values(std::span<Lookup> lookups, ExpiryTime time);
   // The same for `reached_time`, or for well before the latest pass over `lookups` if that is
-  // later.
+  // later. It also returns false if another call has erased one.
   [[nodiscard]] Result<bool> hide_overdue_values(std::span<Lookup> lookups,
                                                  ExpiryTime reached_time);
   // Returns the pool's time, or `never` without a request if that has not reached `expiry`.

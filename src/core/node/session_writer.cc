@@ -202,8 +202,9 @@ void SessionWriter::retry_after_expiry(Commit& commit, TenantAccount& account) {
   }
 }
 
-Outcome SessionWriter::erase_expired_version(const Probe& probe, TenantAccount& account) {
-  Commit commit{.probe = probe, .needs_expired_version = true};
+Outcome SessionWriter::erase_expired_version(const Probe& probe, TenantAccount& account,
+                                             const std::optional<Version>& expected) {
+  Commit commit{.probe = probe, .expected = expected, .needs_expired_version = true};
   committer_.commit_one(commit);
   if (commit.outcome == Outcome::committed) quota_.record_commit(account, Slot(), commit.unlinked);
   return commit.outcome == Outcome::unknown ? Outcome::retry : commit.outcome;
@@ -296,8 +297,11 @@ void SessionWriter::erase_values(std::span<Write> writes) {
   }
 }
 
-Status SessionWriter::erase_expired_values(std::span<const Key> keys) {
+Status SessionWriter::erase_expired_values(std::span<const Key> keys,
+                                           std::span<const Version> versions) {
   RACKPOOL_TRY(check_writable(port_));
+  auto version = versions.begin();
+  bool has_erased_all = true;
   for (bool is_complete = true; !keys.empty();) {
     const std::size_t count = std::min(keys.size(), kMaxGroupSize);
     std::vector<Publish> publishes(count);
@@ -305,23 +309,28 @@ Status SessionWriter::erase_expired_values(std::span<const Key> keys) {
     for (std::size_t index = 0; index < count; ++index) {
       publishes[index].commit = {.probe = {layout_, ObjectKind::value, keys[index]},
                                  .needs_expired_version = true};
+      if (!versions.empty()) publishes[index].commit.expected = *version++;
       publishes[index].account = &quota_.get_account(get_tenant_id(layout_, keys[index].tenant));
     }
     objects_.begin_commit();
     const SectionStack::PacedCall call(sections_);
     committer_.attempt_first_writes(publishes);
     for (const Publish& publish : publishes) {
-      if (publish.commit.outcome == Outcome::committed) {
-        quota_.record_commit(*publish.account, Slot(), publish.commit.unlinked);
-      } else if (publish.commit.outcome == Outcome::retry && is_complete) {
-        is_complete =
-            erase_expired_version(publish.commit.probe, *publish.account) != Outcome::retry;
+      const Commit& commit = publish.commit;
+      Outcome outcome = commit.outcome;
+      if (outcome == Outcome::committed) {
+        quota_.record_commit(*publish.account, Slot(), commit.unlinked);
+      } else if (outcome == Outcome::retry && is_complete) {
+        outcome = erase_expired_version(commit.probe, *publish.account, commit.expected);
+        is_complete = outcome != Outcome::retry;
       }
+      has_erased_all &= outcome == Outcome::committed;
     }
     end_commits();
     RACKPOOL_TRY(get_commit_status(is_complete ? Outcome::superseded : Outcome::retry));
     keys = keys.subspan(count);
   }
+  if (!versions.empty() && !has_erased_all) return make_error(ErrorCode::conflict);
   return {};
 }
 

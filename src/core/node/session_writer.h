@@ -35,8 +35,10 @@ class SessionWriter {
   // As in core/node/batch_calls.h.
   void erase_values(std::span<Write> writes);
   void set_commit_deadline(TimePoint deadline) { index_.set_commit_deadline(deadline); }
-  // Erases the value of each of the valid `keys` if that has expired.
-  [[nodiscard]] Status erase_expired_values(std::span<const Key> keys);
+  // Erases the value of each of the valid `keys` if that has expired. With `versions`, one for each
+  // key, it erases only those, and fails with `conflict` unless this call has erased them all.
+  [[nodiscard]] Status erase_expired_values(std::span<const Key> keys,
+                                            std::span<const Version> versions = {});
   // Passes a draft to Allocator::add_draft if it is valid and within its tenant's quota. Returns
   // the size of its block.
   [[nodiscard]] Result<std::uint64_t> add_draft(const Key& key, std::size_t value_size);
@@ -88,7 +90,8 @@ class SessionWriter {
   // Repeats `commit` for as long as its outcome is `expired`, after erasing that version.
   void retry_after_expiry(Commit& commit, TenantAccount& account);
   // Returns `retry` after a timeout or a fence.
-  Commit::Outcome erase_expired_version(const Probe& probe, TenantAccount& account);
+  Commit::Outcome erase_expired_version(const Probe& probe, TenantAccount& account,
+                                        const std::optional<Version>& expected = {});
   // Must follow the last commit of the appended objects.
   void end_commits();
 

@@ -1,4 +1,5 @@
 // Expiry with one executor, while wall clocks jump and uptimes stop.
+#include "core/node/session_state.h"
 #include "simulator/tests/expiry_scenario.h"
 
 namespace rackpool::simulation::expiry {
@@ -185,6 +186,64 @@ TEST(ExpiryTest, AScanVisitsAKeyThatIsRenewedAsItExpires) {
     const std::uint32_t scanner_id = scenario.find_ticker();
     for (int count = 0; count < 100; ++count)
       scenario.renew_beside_scan((scanner_id + 1) % kNodeCount, scanner_id);
+  });
+}
+
+// Node 1 pauses in a conditional put until the value has expired. Node 2 pauses twice in a
+// snapshot: first until then, and later while that put ends and node 0 changes "other" and erases
+// the key.
+void renew_and_erase_beside_snapshot(World& world, ExpiryScenario& scenario) {
+  constexpr Key kKey{"tenant", "renewed"};
+  constexpr Key kOtherKey{"tenant", "other"};
+  Scheduler& scheduler = world.scheduler;
+  Version version;
+  Version other_version;
+  scenario.run_in_session(1, [&](Session& session) {
+    other_version = session.put(kOtherKey, {}).value();
+    version = session.put(kKey, {}, {}, session.compute_expiry(20ms).value()).value();
+  });
+  const auto start_call = [&](NodeProcess& node, auto call) -> const Task& {
+    const Task& task = scheduler.start_task(node.process, "call", [&node, call] {
+      Session session = node.node->open_session().value();
+      call(session);
+    });
+    scheduler.sleep_for(world.random.draw_duration(kMaxCallDuration));
+    node.process.is_paused = true;
+    return task;
+  };
+  bool was_renewed = false;
+  NodeProcess& writer = scenario.get_process(1);
+  const Task& writer_task = start_call(
+      writer, [&](Session& session) { was_renewed = session.put(kKey, {}, version).has_value(); });
+  std::array<Lookup, 2> lookups{{{kKey}, {kOtherKey}}};
+  NodeProcess& reader = scenario.get_process(2);
+  const Task& reader_task = start_call(reader, [&](Session& session) {
+    scenario.require_condition(session.get_snapshot(lookups).has_value(), "a snapshot failed");
+  });
+  scheduler.sleep_for(300ms);
+  scheduler.resume_process(reader.process);
+  scheduler.sleep_for(world.random.draw_duration(kMaxCallDuration));
+  reader.process.is_paused = true;
+  scheduler.resume_process(writer.process);
+  scheduler.join_task(writer_task);
+  scenario.run_in_session(0, [&](Session& session) {
+    scenario.require_condition(session.put(kOtherKey, {}).has_value(), "a put failed");
+    std::ignore = session.erase(kKey);
+  });
+  scheduler.resume_process(reader.process);
+  scheduler.join_task(reader_task);
+  scenario.require_condition(
+      !was_renewed || lookups[0].result || lookups[1].result->version != other_version,
+      "a snapshot missed a key that was renewed in time");
+  scheduler.sleep_for(100ms);
+}
+
+TEST(ExpiryTest, ASnapshotHidesNoKeyThatIsRenewedAndErasedLater) {
+  expect_no_violation([](World& world, ExpiryScenario& scenario) {
+    // The sweep for expired values does not erase the key while the writer is paused.
+    scenario.run_in_session(
+        0, [](Session& session) { detail::Access::get_state(session).get_member().expiry.stop(); });
+    for (int count = 0; count < 200; ++count) renew_and_erase_beside_snapshot(world, scenario);
   });
 }
 
