@@ -58,14 +58,14 @@ def test_uncontended_exec_commits_after_a_long_transfer(create_rack, delay, opti
 def test_exec_commits_although_its_second_transfer_is_slower(create_rack):
     gateway = start_tcp_gateway(create_rack)
     connection = gateway.connect()
-    gateway.rack.inject_fault("delay", 0, by="7ms")
+    gateway.rack.inject_fault("delay", 0, by="10ms")
     commands = [("SET", key, bytes(2**20), "EX", 3600) for key in range(60)]
     connection.run_pipeline([("MULTI",), *commands])
     connection.socket.settimeout(180)
     connection.socket.sendall(encode_request("EXEC"))
     # The first transfer takes over 5 s, and misses the commit timeout of a value that expires.
-    time.sleep(6)
-    gateway.rack.inject_fault("delay", 0, by="22ms")
+    time.sleep(7)
+    gateway.rack.inject_fault("delay", 0, by="30ms")
     assert connection.read_reply() == ["OK"] * len(commands)
 
 
