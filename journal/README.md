@@ -190,6 +190,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A paused tail that takes over delays every expiry by its pause](bugs/paused-tail-delays-expiry.md)
 - [Another tenant's erases starved a snapshot of release 0.3.0](bugs/previous-release-snapshot-starved.md)
 - [Reads failed, waited or repeated because of expired values](bugs/reads-failed-at-expired-values.md)
+- [A snapshot hid a value that was renewed in time and erased later](bugs/snapshot-hid-a-renewed-value.md)
 - [More than 1,024 values followed a `visit` that returned false](bugs/resumed-scan-exceeded-its-bound.md)
 - [A slow snapshot returned an expired value](bugs/slow-snapshot-returned-an-expired-value.md)
 - [A batch saw part of an atomic publish whose keys expire together](bugs/batch-saw-part-of-an-expiring-publish.md)
@@ -251,6 +252,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Damage and exports lost a tenant's own quota](bugs/own-quotas-were-lost.md)
 - [Puts wait for segments when many nodes write](bugs/puts-wait-for-segments.md)
 - [Three ways in which a key quota miscounts](bugs/quotas-miscount-keys.md)
+- [A node's other threads starved an overwrite near a byte quota](bugs/overwrite-starved-near-a-byte-quota.md)
 - [A recount reverted a quota that a command of 0.3.0 had changed](bugs/recount-reverted-a-quota.md)
 - [The tombstones of a failed writer held their slots and quota](bugs/tombstones-of-a-failed-writer.md)
 
@@ -708,6 +710,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [The temporary file of scanned keys made an export fail](bugs/key-file-filled-the-exports-disk.md)
 - [An export's output damaged a backup that the command could not read](bugs/messages-damaged-an-unreadable-backup.md)
 - [A rotated token stayed valid after the import of a newer backup](bugs/newer-backup-kept-a-revoked-token.md)
+- [The rescue after a lost shard revoked tokens that nobody had revoked](bugs/incomplete-export-revoked-valid-tokens.md)
 - [A pool file on a read-only file system could not be exported](bugs/no-export-from-a-read-only-disk.md)
 - [A restore dropped the values of levels whose directory was damaged](bugs/restore-dropped-levels.md)
 - [After `restore`, values stopped expiring and backups lost them](bugs/restore-erased-the-time.md)

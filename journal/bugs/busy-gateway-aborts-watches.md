@@ -15,6 +15,9 @@ time to live of 10 s.
 and a pass that a fence ends is repeated after 100 ms instead of 1 s. A connection's renewals stop at its `EXEC`, with which they would conflict.
 The renewer shares the client's copy of each key: a second, lasting copy exceeded the memory cap of `test_most_and_longest_keys_are_watched_read_and_erased`.
 
+`test_open_watches_outlast_the_time_to_live_at_a_full_quota_and_in_a_failover` once lost a watch at 40% steal time. It passed 9 of 9 runs before this fix, beside
+a real-time process that took 40 to 60% of its cores, so that cause is unknown. A failover of over 6 s would explain it.
+
 `test_watch_outlasts_slow_commands_of_its_tenant` again has a command that outlasts the time to live, and asserts that it does.
 
 **Test:** `test_watches_outlast_a_busy_event_loop`. It delays each round trip by 2 ms, so that an iteration is slow on any machine.

@@ -8,6 +8,7 @@ one for each bit of its signature in the reservation word. A writer may raise an
 a writer that sees another tenant's reservation or pause picks a count outside it, and does not wait. Without a reservation, one other tenant
 in eight shares the erase count that a reader checks, and costs it the passes up to its reservation. One tenant in 2,002 has the same signature,
 and still waits. So may more while the pauses of several tenants overlap, since the pause word then has their union.
+Later fixes added [more reservations](../bugs/snapshots-of-other-tenants-fail-mget.md) and [groups of pause words and counts](../bugs/overlapping-pauses-stop-other-tenants.md).
 
 | Option | Why not |
 |---|---|

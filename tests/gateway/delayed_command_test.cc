@@ -86,6 +86,7 @@ TEST_F(DelayedCommandTest, TimeToLiveCountsFromTheExecutionOfTheBatch) {
 }
 
 TEST_F(DelayedCommandTest, TimeToLiveCountsFromTheEndOfAReservation) {
+  constexpr std::uint64_t kFilter = kAllOnes >> (64 - KeyFilter::kSummaryBits);
   Member& member = detail::Access::get_state(*session_).get_member();
   member.port.register_thread();
   const auto make_reservation = [&] {
@@ -95,15 +96,15 @@ TEST_F(DelayedCommandTest, TimeToLiveCountsFromTheEndOfAReservation) {
   for (const char* command : {"SET a 1 EX 1000", "SETEX a 1000 1"}) {
     SocketlessClient client(*node_, "tenant");
     KeyReservation reservation = make_reservation();
-    ASSERT_TRUE(reservation.try_reserve(kAllOnes, kAllOnes));
-    ASSERT_TRUE(wait_until([&] { return make_reservation().get_foreign_filter() != 0; }));
+    ASSERT_TRUE(reservation.try_reserve(kFilter, kAllOnes));
+    ASSERT_TRUE(wait_until([&] { return make_reservation().has_active_filter(kFilter); }));
     std::jthread thread([&] { EXPECT_EQ(client.run_pipeline({command}), "+OK\r\n"); });
     std::this_thread::sleep_for(500ms);
     const ExpiryTime min_expiry = get_or_throw(session_->compute_expiry(1000s - 200ms));
     reservation.release_keys();
     thread.join();
     EXPECT_GE(get_expiry("a"), min_expiry) << command;
-    ASSERT_TRUE(wait_until([&] { return make_reservation().get_foreign_filter() == 0; }));
+    ASSERT_TRUE(wait_until([&] { return !make_reservation().has_active_filter(kFilter); }));
   }
 }
 

@@ -20,8 +20,9 @@ bool EraseDetector::may_have_erased(const Key& key) {
   if (is_read_only_) return false;
   if (std::exchange(tenant_, key.tenant) != key.tenant) {
     const TenantSignature tenant(layout_, key.tenant);
-    may_tenant_have_erased_ = later_.may_have_risen_since(
-        earlier_, OverwriteStripes::get_first_erase_stripe(tenant), tenant.get_bits());
+    const std::size_t first_index = OverwriteStripes::get_first_erase_stripe(tenant);
+    may_tenant_have_erased_ = may_stripes_have_risen(
+        &earlier_.erases[first_index], &later_.erases[first_index], tenant.get_bits());
   }
   const std::size_t index = get_stripe_index(hasher_.hash_key(key));
   return may_tenant_have_erased_

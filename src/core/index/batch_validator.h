@@ -43,8 +43,11 @@ class BatchValidator {
   [[nodiscard]] bool validate_pass(const TransactionTrace& pass);
 
  private:
-  // Returns whether a key that may have changed lies in a stripe that may have risen. It repairs
-  // the counts that have lost their memory.
+  using CommitGroups = std::array<CommitGroup, CommitGroup::kCount>;
+
+  // Also sets `commit_count_` and `groups_`, and repairs the counts that have lost their memory.
+  OverwriteStripes load_stripes();
+  // Returns whether a key that may have changed lies in a stripe that may have risen.
   bool update_stripes();
 
   Port& port_;
@@ -54,9 +57,13 @@ class BatchValidator {
   TransactionTrace previous_pass_;
   std::uint64_t pass_count_ = 0;
   TenantFilter tenants_ = 0;
+  // The indexes of those tenants' commit groups, as a range.
+  std::size_t first_group_index_ = CommitGroup::kCount;
+  std::size_t end_group_index_ = 0;
   OverwriteStripes stripes_{};
   // The latest that were loaded before the next pass.
-  OverwriteStripes commit_stripes_{};
+  std::uint64_t commit_count_ = 0;
+  CommitGroups groups_{};
   // For each key stripe, a hash of the versions of its keys.
   KeyStripes digests_{};
 };

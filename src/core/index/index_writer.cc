@@ -231,8 +231,9 @@ void IndexWriter::plan_increments(const Attempt& attempt) {
   const std::string_view name = commit.probe.key.tenant;
   if (!commit.is_value_erase() || std::exchange(counted_tenant_, name) == name) return;
   const TenantSignature tenant(layout_, name);
-  operations_.push_back(table.make_tenant_stripe_increment(
-      OverwriteStripes::get_first_erase_stripe(tenant) + tenant.select_bit(reserved_tenants_)));
+  operations_.push_back(table.make_erase_stripe_increment(
+      OverwriteStripes::get_first_erase_stripe(tenant) +
+      tenant.select_bit(reserved_tenants_[tenant.get_group(reserved_tenants_.size())])));
 }
 
 [[gnu::always_inline]] inline void IndexWriter::plan_changes(bool may_abort, bool is_atomic) {

@@ -115,7 +115,7 @@ class IndexWriter {
   // Afterwards a key with a placeholder no longer has the expected version kAbsent.
   void enable_placeholders() { sees_placeholders_ = true; }
   // Later erases avoid the erase stripes of `tenants`, unless they belong to one of those.
-  void set_reserved_tenants(TenantFilter tenants) { reserved_tenants_ = tenants; }
+  void set_reserved_tenants(const AvoidedTenants& tenants) { reserved_tenants_ = tenants; }
   // From `deadline` on, each attempt ends with `retry`, except an erase of an expired version.
   void set_commit_deadline(TimePoint deadline) { commit_deadline_ = deadline; }
   [[nodiscard]] bool is_past_deadline() const {
@@ -228,7 +228,7 @@ class IndexWriter {
   PoolClock& clock_;
   bool supersedes_writes_;
   bool sees_placeholders_ = false;
-  TenantFilter reserved_tenants_ = 0;
+  AvoidedTenants reserved_tenants_{};
   TimePoint commit_deadline_ = TimePoint::max();
   const DamageReporter& damage_;
   // An import may set it before the first commit.

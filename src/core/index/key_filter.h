@@ -5,6 +5,7 @@
 #pragma once
 
 #include "core/index/tenant_signature.h"
+#include "core/layout/reservation_words.h"
 
 namespace rackpool {
 
@@ -12,7 +13,7 @@ namespace rackpool {
 class KeyFilter {
  public:
   // The last is a check of the others and of the summary.
-  using Words = std::array<std::uint64_t, 4 * kWordsPerLine>;
+  using Words = std::array<std::uint64_t, kKeyFilterWordCount>;
 
   // A summary with this bit also contains each erase of its tenants' values.
   static constexpr std::uint64_t kAllErasesBit = std::uint64_t{1} << 31;

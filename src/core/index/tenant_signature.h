@@ -12,18 +12,29 @@ namespace rackpool {
 using TenantFilter = std::uint32_t;
 inline constexpr int kTenantFilterBits = 14;
 inline constexpr TenantFilter kAllTenants = (1U << kTenantFilterBits) - 1;
+inline constexpr int kBitsPerTenant = 5;
+
+// Returns the index of the group that a tenant with the signature `tenants` belongs to, or nullopt
+// unless that is a single signature. The tenants of different groups share no word.
+[[nodiscard]] inline std::optional<std::size_t> find_tenant_group(TenantFilter tenants,
+                                                                  std::size_t group_count) {
+  if (std::popcount(tenants) != kBitsPerTenant) return std::nullopt;
+  return mix_bits(tenants) % group_count;
+}
 
 class TenantSignature {
  public:
-  TenantSignature(const Layout& layout, std::string_view tenant)
-      : hash_(hash_tenant(layout, tenant)) {
-    for (std::uint64_t hash = hash_; std::popcount(bits_) < kBitsPerTenant;) {
+  TenantSignature(const Layout& layout, std::string_view tenant) {
+    for (std::uint64_t hash = hash_tenant(layout, tenant); std::popcount(bits_) < kBitsPerTenant;) {
       hash = mix_bits(hash + 1);
       bits_ |= 1U << hash % kTenantFilterBits;
     }
   }
 
-  [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
+  // As `find_tenant_group`.
+  [[nodiscard]] std::size_t get_group(std::size_t group_count) const {
+    return find_tenant_group(bits_, group_count).value_or(0);
+  }
   // Every tenant has the same number of bits, so one's bits contain another's only if they are
   // equal.
   [[nodiscard]] TenantFilter get_bits() const { return bits_; }
@@ -34,9 +45,6 @@ class TenantSignature {
   }
 
  private:
-  static constexpr int kBitsPerTenant = 5;
-
-  std::uint64_t hash_;
   TenantFilter bits_ = 0;
 };
 

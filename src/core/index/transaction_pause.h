@@ -1,7 +1,7 @@
 // Keeps new transactions of its tenants from starting while a batch of lookups repeats, however
 // long a pass takes.
 //
-// The pause word names the last paused epoch, so the pause of a dead reader expires. A batch never
+// A pause word names the last paused epoch, so the pause of a dead reader expires. A batch never
 // shortens another's pause, and ends only the one that it has stored. Each failed pass doubles the
 // duration, so the batch that has failed most often owns the word. It affects only progress.
 #pragma once
@@ -22,6 +22,8 @@ class TransactionPause {
 
   // Call it before each pass. The previous pass began at `previous_epoch`.
   void begin_pass(Epoch previous_epoch, TenantFilter tenants) {
+    // Another filter may have another pause word.
+    if (tenants != tenants_) end_pause();
     tenants_ = tenants;
     const Epoch epoch = sections_.get_node_epoch();
     tick_count_ = std::min(
@@ -34,8 +36,9 @@ class TransactionPause {
     const Epoch epoch = sections_.get_node_epoch();
     if (count_lag(renewal_epoch_.value_or(Epoch{}), epoch) > tick_count_ / 4) store_pause(epoch);
   }
-  void end_pause() const {
-    if (stored_epoch_) table_.resume_transactions(*stored_epoch_);
+  void end_pause() {
+    if (stored_epoch_) table_.resume_transactions(*stored_epoch_, tenants_);
+    stored_epoch_.reset();
   }
 
  private:

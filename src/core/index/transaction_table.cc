@@ -270,13 +270,16 @@ void TransactionTable::remove_revoked_followers() const {
   }
 }
 
-OverwriteStripes TransactionTable::load_overwrite_stripes() const {
+OverwriteStripes TransactionTable::load_overwrite_stripes(std::size_t first_group_index,
+                                                          std::span<CommitGroup> groups) const {
   OverwriteStripes stripes;
   LineWords counts;
-  port_.load_word_ranges(
-      {{{get_counts_offset(), std::as_writable_bytes(std::span(counts))},
-        {layout_.transactions + kStripesPosition, std::as_writable_bytes(std::span(stripes.keys))},
-        {get_tenant_stripes_offset(layout_), std::as_writable_bytes(std::span(stripes.tenants))}}});
+  const std::array<LineRead, 4> reads{
+      {{get_counts_offset(), std::as_writable_bytes(std::span(counts))},
+       {layout_.transactions + kStripesPosition, std::as_writable_bytes(std::span(stripes.keys))},
+       {get_erase_stripes_offset(layout_), std::as_writable_bytes(std::span(stripes.erases))},
+       {get_commit_group_offset(layout_, first_group_index), std::as_writable_bytes(groups)}}};
+  port_.load_word_ranges(std::span(reads).first(reads.size() - (groups.empty() ? 1 : 0)));
   stripes.counts = {counts[0], counts[1]};
   return stripes;
 }
@@ -287,20 +290,31 @@ void TransactionTable::repair_counts(std::uint64_t random) const {
     if (count < kMinChangeCount)
       additions.push_back({Kind::fetch_add, offset, kMinChangeCount + (random >> 8)});
   };
-  const auto [counts, keys, tenants] = load_overwrite_stripes();
+  std::array<CommitGroup, CommitGroup::kCount> groups;
+  const auto [counts, keys, erases] = load_overwrite_stripes(0, groups);
   add_if_lost(get_counts_offset(), counts.commit_count);
   add_if_lost(get_counts_offset() + offsetof(ChangeCounts, overwrite_count),
               counts.overwrite_count);
   for (std::size_t index = 0; index < keys.size(); ++index)
     add_if_lost(layout_.transactions + kStripesPosition + index * kWordBytes, keys[index]);
-  for (std::size_t index = 0; index < tenants.size(); ++index)
-    add_if_lost(get_tenant_stripes_offset(layout_) + index * kWordBytes, tenants[index]);
+  for (std::size_t index = 0; index < erases.size(); ++index)
+    add_if_lost(get_erase_stripes_offset(layout_) + index * kWordBytes, erases[index]);
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    for (int bit = 0; bit < kTenantFilterBits; ++bit)
+      add_if_lost(get_commit_stripe_offset(layout_, index, bit), groups[index].stripes[bit]);
+  }
   port_.execute(additions);
+}
+
+PoolOffset TransactionTable::get_pause_offset(TenantFilter tenants) const {
+  const std::optional<std::size_t> group_index = find_tenant_group(tenants, CommitGroup::kCount);
+  return group_index ? get_commit_group_offset(layout_, *group_index)
+                     : get_control_offset(layout_, 0);
 }
 
 bool TransactionTable::pause_transactions(Epoch last_epoch, TenantFilter tenants) const {
   RACKPOOL_EVENT(transactions_paused);
-  const PoolOffset offset = get_control_offset(layout_, 0);
+  const PoolOffset offset = get_pause_offset(tenants);
   const std::uint64_t word = port_.load_word(offset);
   const Epoch other_epoch = get_last_paused_epoch(word);
   const bool is_shorter = other_epoch >= last_epoch && get_paused_tenants(word, last_epoch) != 0;
@@ -309,8 +323,8 @@ bool TransactionTable::pause_transactions(Epoch last_epoch, TenantFilter tenants
   return new_word != word && port_.compare_exchange(offset, word, new_word) == word && !is_shorter;
 }
 
-void TransactionTable::resume_transactions(Epoch last_epoch) const {
-  const PoolOffset offset = get_control_offset(layout_, 0);
+void TransactionTable::resume_transactions(Epoch last_epoch, TenantFilter tenants) const {
+  const PoolOffset offset = get_pause_offset(tenants);
   // Each repetition follows the addition of a tenant.
   for (std::uint64_t word = port_.load_word(offset); get_last_paused_epoch(word) == last_epoch;) {
     const std::uint64_t found = port_.compare_exchange(offset, word, 0);
@@ -385,6 +399,33 @@ bool Transaction::is_serial_acknowledged(const LineWords& control_line) const {
   return false;
 }
 
+LineWords Transaction::load_control_line(Epoch epoch, std::span<const TenantSignature> tenants) {
+  const TransactionTable table(port_, layout_);
+  boost::container::static_vector<PoolOffset, CommitGroup::kCount + 1> lines{
+      get_control_offset(layout_, 0)};
+  for (const TenantSignature& tenant : tenants) {
+    const PoolOffset line = table.get_pause_offset(tenant.get_bits());
+    if (std::ranges::count(lines, line) == 0) lines.push_back(line);
+  }
+  std::array<std::uint64_t, (CommitGroup::kCount + 1) * kWordsPerLine> words;
+  port_.load_word_lines({lines.data(), lines.size()}, {words.data(), lines.size() * kWordsPerLine});
+  const TenantFilter shared_filter = table.get_paused_tenants(words[0], epoch);
+  was_paused_ = false;
+  commit_stripes_.clear();
+  for (const TenantSignature& tenant : tenants) {
+    const auto line = std::ranges::find(lines, table.get_pause_offset(tenant.get_bits()));
+    const TenantFilter paused_tenants =
+        shared_filter |
+        table.get_paused_tenants(words[(line - lines.begin()) * kWordsPerLine], epoch);
+    was_paused_ |= tenant.is_in_filter(paused_tenants);
+    commit_stripes_.push_back(get_commit_stripe_offset(
+        layout_, tenant.get_group(CommitGroup::kCount), tenant.select_bit(paused_tenants)));
+  }
+  LineWords control_line;
+  std::copy_n(words.begin(), kWordsPerLine, control_line.begin());
+  return control_line;
+}
+
 // The followers are loaded after the status. One that registers later has no need of that commit.
 bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent,
                                    std::span<const TenantSignature> tenants) {
@@ -395,15 +436,7 @@ bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent,
       descriptor_index_ = 1 + runtime_.get_random() % get_claimable_descriptor_count(layout_);
       status_ = port_.load_word(get_status_offset(layout_, descriptor_index_));
     }
-    LineWords control_line;
-    port_.load_word_lines({{get_control_offset(layout_, 0)}}, control_line);
-    const TenantFilter paused_tenants = table.get_paused_tenants(control_line[0], epoch);
-    was_paused_ = false;
-    commit_stripes_ = 0;
-    for (const TenantSignature& tenant : tenants) {
-      was_paused_ |= tenant.is_in_filter(paused_tenants);
-      commit_stripes_ |= 1U << tenant.select_bit(paused_tenants);
-    }
+    const LineWords control_line = load_control_line(epoch, tenants);
     if (was_paused_) return false;
     if (awaits_follower(control_line, is_urgent)) continue;
     // Each follower has acknowledged a commit, and so no later serial number.
@@ -482,10 +515,9 @@ Transaction::Outcome Transaction::finish(std::span<const WordOperation> changes,
   if (should_commit) {
     const TransactionTable table(port_, layout_);
     operations_ = {{Kind::fetch_add, table.get_counts_offset(),
-                    commit_stripes_ != 0 ? kAttributedIncrement : 1}};
-    for (TenantFilter bits = commit_stripes_; bits != 0; bits &= bits - 1)
-      operations_.push_back(table.make_tenant_stripe_increment(
-          OverwriteStripes::kFirstCommitStripe + std::countr_zero(bits)));
+                    commit_stripes_.empty() ? 1 : kAttributedIncrement}};
+    for (const PoolOffset offset : commit_stripes_)
+      operations_.push_back({Kind::fetch_add, offset, 1});
     operations_.push_back(
         {Kind::compare_exchange, status_offset, set_state(status_, State::committed), status_});
     port_.execute(operations_);

@@ -18,6 +18,7 @@
 // models/transaction.pml is the model. See journal/decisions/atomic-publish.md.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <optional>
 #include <vector>
 
@@ -77,16 +78,18 @@ class TransactionTable {
   // Raises each count and stripe that is below kMinChangeCount above it, by an amount that depends
   // on `random`, so that it equals no count that a reader has loaded before the loss.
   void repair_counts(std::uint64_t random) const;
-  [[nodiscard]] OverwriteStripes load_overwrite_stripes() const;
+  // The same round trip loads the commit groups from `first_group_index` on into `groups`.
+  [[nodiscard]] OverwriteStripes load_overwrite_stripes(std::size_t first_group_index = 0,
+                                                        std::span<CommitGroup> groups = {}) const;
   [[nodiscard]] WordOperation make_key_stripe_increment(std::uint64_t key_hash) const {
     return {WordOperation::Kind::fetch_add,
             layout_.transactions + transaction_format::kStripesPosition +
                 get_stripe_index(key_hash) * kWordBytes,
             kAttributedIncrement};
   }
-  [[nodiscard]] WordOperation make_tenant_stripe_increment(std::size_t stripe_index) const {
+  [[nodiscard]] WordOperation make_erase_stripe_increment(std::size_t stripe_index) const {
     return {WordOperation::Kind::fetch_add,
-            get_tenant_stripes_offset(layout_) + stripe_index * kWordBytes, 1};
+            get_erase_stripes_offset(layout_) + stripe_index * kWordBytes, 1};
   }
   // It must be executed before a put or an erase replaces an atomic version.
   [[nodiscard]] WordOperation make_overwrite_increment() const {
@@ -99,7 +102,7 @@ class TransactionTable {
   // NOLINTNEXTLINE(modernize-use-nodiscard)
   bool pause_transactions(Epoch last_epoch, TenantFilter tenants = kAllTenants) const;
   // Does nothing if another batch has since paused them until another epoch.
-  void resume_transactions(Epoch last_epoch) const;
+  void resume_transactions(Epoch last_epoch, TenantFilter tenants = kAllTenants) const;
   // By how much `last_epoch` may exceed the node's epoch: the longest read section.
   [[nodiscard]] std::uint64_t get_max_pause_tick_count() const {
     return layout_.parameters.renew_deadline / layout_.parameters.tick_interval;
@@ -116,6 +119,8 @@ class TransactionTable {
 
   [[nodiscard]] Entry load_entry(PoolOffset offset, Slot marker) const;
   [[nodiscard]] Slot replace_marker(PoolOffset offset, Slot marker, const Entry& entry) const;
+  // A single tenant has the word of its CommitGroup, and all other filters share one.
+  [[nodiscard]] PoolOffset get_pause_offset(TenantFilter tenants) const;
   // Returns zero unless the pause applies at `epoch`.
   [[nodiscard]] TenantFilter get_paused_tenants(std::uint64_t pause_word, Epoch epoch) const;
   // Both take a range of descriptor indexes.
@@ -155,6 +160,10 @@ class Transaction {
   [[nodiscard]] bool take_pause() { return std::exchange(was_paused_, false); }
 
  private:
+  // Loads the control line and the pause words of `tenants`, and sets `was_paused_` and
+  // `commit_stripes_`.
+  [[nodiscard]] transaction_format::LineWords load_control_line(
+      Epoch epoch, std::span<const TenantSignature> tenants);
   // Whether one of the followers in `control_line` has yet to read the descriptor.
   [[nodiscard]] bool awaits_follower(const transaction_format::LineWords& control_line,
                                      bool is_urgent) const;
@@ -177,7 +186,7 @@ class Transaction {
   bool has_markers_ = false;
   bool was_paused_ = false;
   // The commit stripes that the commit raises.
-  TenantFilter commit_stripes_ = 0;
+  boost::container::static_vector<PoolOffset, kMaxAtomicWriteCount> commit_stripes_;
   std::vector<WordOperation> operations_;
 };
 

@@ -74,7 +74,7 @@ enum class Signal : std::uint64_t {
   value_priority,
   // Under pressure, some node has unlinked a block.
   reclamation,
-  // core/membership/fence_log.h has new entries, or an own quota has changed; see TenantTable.
+  // The counts of each RareEvent of core/membership/signal_board.h, such as a logged fence.
   fence,
   // Lock words may be lost; see core/locks/lock_recovery.h.
   lock_loss,

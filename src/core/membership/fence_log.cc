@@ -1,5 +1,7 @@
 #include "core/membership/fence_log.h"
 
+#include "core/membership/signal_board.h"
+
 #include <bit>
 
 namespace rackpool {
@@ -39,8 +41,7 @@ void FenceLog::record_fences(std::span<const ExpiredLease> leases) {
          encode_entry({lease.incarnation, lease.cause, get_node_id(port_.get_incarnation())}),
          words[position]});
   }
-  operations.push_back(
-      {WordOperation::Kind::fetch_add, layout_.get_signal_offset(Signal::fence), 1});
+  operations.push_back(make_event_increment(layout_, RareEvent::fence));
   port_.execute(operations);
 }
 

@@ -6,10 +6,22 @@
 #include <vector>
 
 #include "core/fabric/port.h"
-#include "core/layout/layout.h"
+#include "core/layout/reservation_words.h"
 #include "core/membership/section_table.h"
 
 namespace rackpool {
+
+// The line of signals is full, so rare events share Signal::fence. Each adds 1 to its field.
+enum class RareEvent { fence = 0, quota_change = 32, further_reservation = 48 };
+
+[[nodiscard]] inline WordOperation make_event_increment(const Layout& layout, RareEvent event) {
+  return {WordOperation::Kind::fetch_add, layout.get_signal_offset(Signal::fence),
+          std::uint64_t{1} << to_integer(event)};
+}
+// `word` is a value or an increase of Signal::fence.
+[[nodiscard]] inline std::uint16_t get_event_count(std::uint64_t word, RareEvent event) {
+  return static_cast<std::uint16_t>(word >> to_integer(event));
+}
 
 // This node's view of the rack-wide signals. Thread-safe.
 class SignalBoard {
@@ -60,6 +72,14 @@ class SignalBoard {
   [[nodiscard]] std::uint64_t get_value(Signal signal) const {
     return values_[to_integer(signal)].load();
   }
+  // The word of a reservation slot, as of the last poll. Those from slot 1 on are polled only from
+  // RareEvent::further_reservation until all are zero.
+  [[nodiscard]] std::uint64_t get_reservation_word(std::size_t slot_index) const {
+    return slot_index == 0 ? get_value(Signal::key_reservation)
+                           : reservation_words_[slot_index].load();
+  }
+  // Whether one of those may be nonzero.
+  [[nodiscard]] bool has_reservations() const { return has_reservations_.load(); }
   // By how much the signal rose between the last two polls.
   [[nodiscard]] std::uint64_t get_increase(Signal signal) const {
     return increases_[to_integer(signal)].load();
@@ -86,6 +106,9 @@ class SignalBoard {
   std::array<std::atomic<Epoch>, kCount> change_epochs_{};
   std::array<std::atomic<std::uint64_t>, kCount> increases_{};
   std::array<std::atomic<std::uint64_t>, kCount> peer_increases_{};
+  std::atomic<bool> has_reservations_{false};
+  std::array<std::atomic<std::uint64_t>, kReservationSlotCount> reservation_words_{};
+  bool polls_reservations_ = true;
   bool has_polled_ = false;
   std::array<std::atomic<Epoch>, kCount> raised_epochs_{};
   std::array<std::atomic<bool>, kCount> is_pending_{};

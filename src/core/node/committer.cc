@@ -48,10 +48,20 @@ bool Committer::check_conditions(std::span<Publish> publishes) {
   return std::ranges::count(commits_, Outcome::conflict, &Commit::outcome) != 0;
 }
 
-[[gnu::always_inline]] inline std::uint64_t Committer::update_foreign_filter() {
-  const std::uint64_t filter = reservation_.get_foreign_filter();
-  index_.set_reserved_tenants(KeyFilter::get_tenants(filter));
-  return filter;
+[[gnu::always_inline]] inline bool Committer::update_foreign_filters() {
+  if (!reservation_.update_foreign_filters()) return false;
+  index_.set_reserved_tenants(reservation_.list_reserved_tenants());
+  return true;
+}
+
+[[gnu::always_inline]] inline std::uint64_t Committer::find_foreign_filter(
+    std::span<Commit* const> commits) {
+  if (!update_foreign_filters()) return 0;
+  for (const Commit* commit : commits) {
+    if (commit->probe.get_kind() != ObjectKind::value) continue;
+    if (const std::uint64_t filter = reservation_.find_foreign_filter(*commit)) return filter;
+  }
+  return 0;
 }
 
 template <typename Attempt>
@@ -69,8 +79,7 @@ template <typename Attempt>
   index_.reserve_scratch(commits.size());
   failures_ = {};
   for (int retry_count = 0;; ++retry_count) {
-    for (std::uint64_t filter = update_foreign_filter(); has_reserved_key(filter, commits);
-         filter = update_foreign_filter()) {
+    while (const std::uint64_t filter = find_foreign_filter(commits)) {
       // A section that retains references cannot be renewed, so waits would get the node fenced.
       if (!sections_.try_renew()) {
         deferred_filter_ = filter;
@@ -103,14 +112,6 @@ template <typename Attempt>
     // A full pause before each attempt would starve a writer of a contended key.
     if (!sections_.is_open()) port_.wait_for_admission(kMaxRetryPause);
   }
-}
-
-[[gnu::always_inline]] inline bool Committer::has_reserved_key(std::uint64_t filter,
-                                                               std::span<Commit* const> commits) {
-  return filter != 0 && std::ranges::any_of(commits, [&](const Commit* commit) {
-           return commit->probe.get_kind() == ObjectKind::value &&
-                  reservation_.contains_commit(filter, *commit);
-         });
 }
 
 // A detached node never sees the reservation end, and the thread may have another session's read
@@ -191,7 +192,7 @@ bool Committer::attempt_undecided_writes(std::span<Publish> publishes) {
   // Of keys with a write that neither is attempted nor can be superseded.
   std::bitset<4096> waiting_hashes;
   std::bitset<4096> blocked_hashes;
-  const std::uint64_t reserved_filter = update_foreign_filter();
+  update_foreign_filters();
   for (Publish& publish : publishes) {
     const Probe& probe = publish.commit.probe;
     const std::size_t bit = probe.hash % seen_hashes.size();
@@ -201,13 +202,13 @@ bool Committer::attempt_undecided_writes(std::span<Publish> publishes) {
       continue;
     }
     if (blocked_hashes[bit]) continue;
-    if (reservation_.contains_commit(reserved_filter, publish.commit)) {
+    if (const std::uint64_t filter = reservation_.find_foreign_filter(publish.commit)) {
       if (!sections_.retains_references()) {
         // The next reservation may begin during this loop, and not contain the key.
         blocked_hashes[bit] = !RACKPOOL_MUTANT(pass_reserved_write);
         continue;
       }
-      deferred_filter_ = reserved_filter;
+      deferred_filter_ = filter;
     }
     const auto has_same_key = [&](const Commit* other) { return probe.has_same_key(other->probe); };
     const auto earlier =
@@ -249,15 +250,14 @@ bool Committer::attempt_undecided_writes(std::span<Publish> publishes) {
 // It ends before a write that is decided but not committed, since its caller may still repeat that.
 std::size_t Committer::attempt_in_order(std::span<Publish> publishes) {
   commits_.clear();
-  const std::uint64_t reserved_filter = update_foreign_filter();
+  update_foreign_filters();
   bool is_previous_pending = false;
   for (Publish& publish : publishes) {
     Commit& commit = publish.commit;
     commit.follows_previous = publish.write->follows_previous && is_previous_pending;
     is_previous_pending = commit.outcome != Outcome::committed;
     if (!is_previous_pending) continue;
-    if (commit.outcome != Outcome::retry || reservation_.contains_commit(reserved_filter, commit))
-      break;
+    if (commit.outcome != Outcome::retry || reservation_.find_foreign_filter(commit) != 0) break;
     commits_.push_back(&commit);
   }
   if (commits_.empty() || index_.is_past_deadline()) return 0;

@@ -61,10 +61,10 @@ class Committer {
   // One attempt of `attempt_first_writes`, at the writes with the outcome `retry`. Returns whether
   // another one would probably take fewer round trips than single commits.
   bool attempt_undecided_writes(std::span<Publish> publishes);
-  // As KeyReservation::get_foreign_filter. It also passes the filter's tenants to `index_`.
-  std::uint64_t update_foreign_filter();
-  // Whether `filter`, from `update_foreign_filter`, has a value's key of `commits`.
-  [[nodiscard]] bool has_reserved_key(std::uint64_t filter, std::span<Commit* const> commits);
+  // As in KeyReservation. It also passes the filters' tenants to `index_`.
+  bool update_foreign_filters();
+  // Returns the summary of another writer's reservation with a value's key of `commits`, or zero.
+  [[nodiscard]] std::uint64_t find_foreign_filter(std::span<Commit* const> commits);
   void wait_for_reservation(std::uint64_t filter) const;
   // Call it after each failed attempt at `commits`, of which it reserves the busy keys in time.
   void record_failure(std::span<Commit* const> commits);

@@ -64,7 +64,7 @@ Member::Member(Attachment attachment, MemberResources resources, const Layout& p
       recovery(port, layout, runtime, segments, tenants, membership.get_sections()),
       logs_fences_(settings.options.logs_fences),
       fence_log_(port, layout) {
-  constexpr std::size_t kMaxRenewalOperationCount = 32;
+  constexpr std::size_t kMaxRenewalOperationCount = 32 + kReservationSlotCount;
   renewal_operations_.reserve(kMaxRenewalOperationCount);
   if (logs_fences_) fence_log_.load_new_entries();
 }
@@ -92,7 +92,9 @@ void Member::start(std::function<void(const char* reason)> on_detached,
           [this, on_fence_logged = std::move(on_fence_logged)](std::span<WordOperation> renewal) {
             execute_renewal(renewal);
             lock_recovery.restore_locks(signals.get_value(Signal::lock_loss));
-            if (logs_fences_ && signals.get_increase(Signal::fence) != 0) on_fence_logged();
+            if (logs_fences_ &&
+                get_event_count(signals.get_increase(Signal::fence), RareEvent::fence) != 0)
+              on_fence_logged();
             stamps.expire(membership.get_sections().get_node_epoch());
           },
       .on_recovery_needed = [this] { recovery.request_recovery(); },
@@ -141,8 +143,8 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
     allocator.record_waiters();
   }
   handle_recount_word(RecountWord::decode(signals.get_value(Signal::tenant_recount)));
-  tenant_accounts.observe_quota_serial(signals.get_value(Signal::fence) >>
-                                       TenantTable::kQuotaSerialShift);
+  tenant_accounts.observe_quota_serial(
+      get_event_count(signals.get_value(Signal::fence), RareEvent::quota_change));
 }
 
 // A node acknowledges an epoch before it polls, so only its next epoch proves that poll.

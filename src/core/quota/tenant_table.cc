@@ -3,6 +3,8 @@
 #include <map>
 #include <numeric>
 
+#include "core/membership/signal_board.h"
+
 namespace rackpool {
 namespace {
 
@@ -116,7 +118,8 @@ double TenantTable::compute_priority(const TenantUsage& usage, const OwnQuota& q
 }
 
 void TenantTable::announce_quota(std::span<const Entry> bucket) {
-  port_.fetch_add(layout_.get_signal_offset(Signal::fence), std::uint64_t{1} << kQuotaSerialShift);
+  WordOperation increment = make_event_increment(layout_, RareEvent::quota_change);
+  port_.execute({&increment, 1});
   // In a full bucket, the tenant's count may have been replaced while it had no own quota.
   if (std::ranges::count(bucket, TenantId::none, &Entry::tenant) == 0)
     request_recount(RecountNeed::immediate);

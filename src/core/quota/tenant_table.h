@@ -53,8 +53,6 @@ class TenantTable {
   // The index of an entry's word with Entry::quota_owner. The two of its OwnQuota follow.
   static constexpr std::size_t kQuotaOwnerIndex = 1 + TenantUsage::kFields.size();
   static_assert(kQuotaOwnerIndex + 3 == kWordsPerLine);
-  // The bits of Signal::fence from this one on count the changes of own quotas.
-  static constexpr int kQuotaSerialShift = 32;
 
   TenantTable(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
@@ -62,7 +60,7 @@ class TenantTable {
   [[nodiscard]] Change load_tenant(TenantId tenant);
   [[nodiscard]] TenantUsage load_usage(TenantId tenant) { return load_tenant(tenant).total; }
   // Fails if other tenants' quotas fill the bucket, or the port is detached. The limits are below
-  // tenant_format::kMaxCount. It raises the quota serial.
+  // tenant_format::kMaxCount. It counts a RareEvent::quota_change.
   [[nodiscard]] bool try_store_quota(TenantId tenant, const OwnQuota& quota);
   [[nodiscard]] static OwnQuota find_quota(std::span<const Entry> bucket, TenantId tenant);
   // Returns how much the count of a tenant with `usage` and `quota` matters. Without an own quota,

@@ -35,57 +35,5 @@ TEST(KnownProgressIssueTest, OnlyNodeRejoinsWithinALeaseAfterASilentCrash) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration_ms, 2000), "duration_ms");
 }
 
-// A snapshot of changing keys starves until it has reserved them.
-TEST(KnownIsolationIssueTest, TenantReservesKeysWhileAnotherTenantHoldsAReservation) {
-  const auto try_reserve_keys = [](bool has_other_reservation) {
-    bool is_reserved = false;
-    run_session(make_configuration(1, 64, 256), [&](World&, Session& session) {
-      Member& member = detail::Access::get_state(session).get_member();
-      const auto try_reserve_key = [&](Key key) {
-        KeyFilter filter;
-        filter.add_key(member.layout, {member.layout, ObjectKind::value, key});
-        return KeyReservation(member.port, member.layout, member.membership.get_sections(),
-                              member.signals)
-            .try_reserve(filter, kAllOnes);
-      };
-      if (has_other_reservation) {
-        EXPECT_TRUE(try_reserve_key({"other", "counter"}));
-      }
-      is_reserved = try_reserve_key({"tenant", "counter"});
-    });
-    return is_reserved;
-  };
-  EXPECT_TRUE(try_reserve_keys(/*has_other_reservation=*/false));
-  const bool is_reserved = try_reserve_keys(/*has_other_reservation=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reserved), "is_reserved");
-}
-
-TEST(KnownIsolationIssueTest, PausesOfManyTenantsDelayNoAtomicPublishOfAnother) {
-  constexpr std::int64_t kMaxDurationMs = 100;
-  const auto measure_publishes = [](int paused_tenant_count) {
-    Duration duration{};
-    run_session(make_configuration(1, 64, 256), [&](World& world, Session& session) {
-      Member& member = detail::Access::get_state(session).get_member();
-      const TransactionTable table(member.port, member.layout);
-      const Epoch last_epoch =
-          member.membership.get_sections().get_node_epoch() + table.get_max_pause_tick_count();
-      for (int index = 0; index < paused_tenant_count; ++index) {
-        table.pause_transactions(
-            last_epoch, TenantSignature(member.layout, "busy" + std::to_string(index)).get_bits());
-      }
-      const Duration start_time = world.scheduler.get_time();
-      for (const std::string_view tenant : {"idle0", "idle1", "idle2", "idle3"}) {
-        std::array<Write, 2> writes{{{{tenant, "a"}}, {{tenant, "b"}}}};
-        EXPECT_TRUE(session.put_atomic(writes));
-      }
-      duration = world.scheduler.get_time() - start_time;
-    });
-    return duration / 1ms;
-  };
-  EXPECT_LE(measure_publishes(/*paused_tenant_count=*/1), kMaxDurationMs);
-  const std::int64_t duration_ms = measure_publishes(/*paused_tenant_count=*/12);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration_ms, kMaxDurationMs), "duration_ms");
-}
-
 }  // namespace
 }  // namespace rackpool::simulation

@@ -25,6 +25,7 @@ struct Features {
   bool has_devices = false;
   Duration round_trip = 20us;
   const char* mutant = nullptr;
+  std::uint64_t seed_count = 100;
 };
 
 // The number in each of kKeys, which is 0 for an absent key, and its version.
@@ -92,9 +93,10 @@ RunResult run_scenario(std::uint64_t seed, const Features& features, Writer writ
 std::vector<std::string> list_violations(const Features& features, Writer write, Checker check) {
   std::vector<std::string> messages;
   for (const FailedCase& failure :
-       run_campaign({.case_count = 100, .job_count = 2, .batch_size = 1}, [&](std::uint64_t seed) {
-         return run_scenario(seed, features, write, check).violation;
-       }).failures)
+       run_campaign(
+           {.case_count = features.seed_count, .job_count = 2, .batch_size = 1},
+           [&](std::uint64_t seed) { return run_scenario(seed, features, write, check).violation; })
+           .failures)
     messages.push_back(failure.violation.message);
   return messages;
 }
@@ -205,7 +207,7 @@ Status write_beside_reservations(Session& session, const Features& features, std
       const std::uint64_t addend = count % 2 == 0 ? kAllOnes : 1;
       std::array<WordOperation, 2> additions{
           {{WordOperation::Kind::fetch_add,
-            get_key_filter_offset(layout) + (sizeof(KeyFilter::Words) - kWordBytes), addend},
+            get_key_filter_offset(layout, 0) + (sizeof(KeyFilter::Words) - kWordBytes), addend},
            {WordOperation::Kind::fetch_add, layout.get_signal_offset(Signal::key_reservation),
             addend << KeyFilter::kSummaryBits}}};
       member.port.execute(additions);
@@ -255,8 +257,11 @@ bool has_equal_pairs(const Counters& counters) {
 const auto kViolation = testing::EndsWith("an impossible state");
 
 TEST(OrderTest, SnapshotsSeeOrderedWritesInOrder) {
-  EXPECT_THAT(list_violations({}, raise_in_order, is_prefix_raised), testing::IsEmpty());
-  for (const Features& features : {Features{.orders_writes = false}, {.reads_snapshots = false}}) {
+  // Under 1% of the seeds show the violation. A campaign ends at its first.
+  EXPECT_THAT(list_violations({.seed_count = 300}, raise_in_order, is_prefix_raised),
+              testing::IsEmpty());
+  for (const Features& features : {Features{.orders_writes = false, .seed_count = 1000},
+                                   {.reads_snapshots = false, .seed_count = 1000}}) {
     EXPECT_THAT(list_violations(features, raise_in_order, is_prefix_raised),
                 testing::Contains(kViolation));
   }

@@ -85,7 +85,8 @@ void expect_no_violation(const Actor& interfere, const Actor& call) {
 // Another thread ends each pause of atomic publishes, as the batches of other nodes do.
 void publish_continuously(World& world, Session& session) {
   Member& member = detail::Access::get_state(session).get_member();
-  const PoolOffset pause_word = transaction_format::get_control_offset(member.layout, 0);
+  const PoolOffset pause_word = get_commit_group_offset(
+      member.layout, TenantSignature(member.layout, "tenant").get_group(CommitGroup::kCount));
   KeySet keys(2);
   const Duration end_time = world.scheduler.get_time() + kContentionDuration;
   const auto thread = member.runtime.start_thread("pause-ender", ThreadPriority::normal, [&] {

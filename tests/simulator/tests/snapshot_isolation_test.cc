@@ -142,6 +142,24 @@ TEST(SnapshotIsolationTest, PauseDelaysNoAtomicPublishOfAnotherTenant) {
                        make_writer(publish_and_overwrite, "u", 12ms)});
 }
 
+// Each of the readers' tenants publishes all the time, so their pauses overlap.
+TEST(SnapshotIsolationTest, PausesOfManyTenantsStarveNoReaderAndDelayNoOtherTenant) {
+  static constexpr std::array<std::string_view, 6> kTenants{"a", "b", "c", "d", "e", "f"};
+  std::vector<Program> programs{read_large_snapshots, make_writer(publish_and_overwrite, "t"),
+                                make_writer(publish_and_overwrite, "u", 12ms)};
+  for (const std::string_view tenant : kTenants) {
+    programs.push_back(make_writer(publish_and_overwrite, tenant));
+    programs.emplace_back([tenant](World& world, Session& session, const bool& is_done) -> Status {
+      while (!is_done) {
+        RACKPOOL_ASSIGN(duration, measure_snapshot(world, session, tenant, 4096));
+        RACKPOOL_TRY(check_duration("a snapshot", duration, 1s));
+      }
+      return {};
+    });
+  }
+  expect_no_violation(programs);
+}
+
 // Some of them share an erase stripe with the reader's tenant, until its reservation moves them.
 TEST(SnapshotIsolationTest, ErasesOfManyTenantsDoNotStarveIt) {
   const auto erase_in_all_tenants = [](World&, Session& session, const bool& is_done) -> Status {

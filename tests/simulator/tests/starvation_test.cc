@@ -158,7 +158,9 @@ TEST(Starvation, SectionWithReferencesDoesNotWaitForReservation) {
       };
       require_condition(make_reservation().try_reserve(kAllOnes, 50), "try_reserve failed");
       world.scheduler.sleep_for(100ms);
-      require_condition(make_reservation().get_foreign_filter() != 0, "no reservation is active");
+      require_condition(
+          make_reservation().has_active_filter(kAllOnes >> (64 - KeyFilter::kSummaryBits)),
+          "no reservation is active");
 
       ReadSection section = session.begin_read();
       require_condition(section.find(kFirstKey).has_value(), "find failed");
