@@ -203,6 +203,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A stopped uptime made values expire early](bugs/stopped-uptime-expired-early.md)
 - [A native takeover used the new host's wall clock](bugs/takeover-used-the-wall-clock.md)
 - [The outage before a native takeover delayed every expiry](bugs/outage-before-a-takeover-delayed-expiry.md)
+- [A native pool in a file ignored a reboot's downtime](bugs/native-file-ignored-a-reboot.md)
 - [Each change of the timekeeper set the pool's time back](bugs/takeovers-delayed-expiry.md)
 - [A rolling upgrade took the pool's time from wall clocks](bugs/upgrade-used-wall-clocks.md)
 - [Behind a pool process of 0.3.0, an erase of an expiring key fenced the upgraded node](bugs/write-without-a-clock-fenced-its-node.md)

@@ -3,12 +3,14 @@
 import os
 import signal
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
 
-from rack_driver import is_running, needs_root, wait_until
+from rack_application import Application
+from rack_driver import BUILD_DIRECTORY, Rack, is_running, needs_root, wait_until
+from stored_files import Machine
 from test_expiry import MAX_LATENESS_S, get_time_to_live, make_host_program, preloads_library
 
 pytestmark = [needs_root, preloads_library]
@@ -81,3 +83,20 @@ def test_outage_before_a_takeover_counts(create_rack, tmp_path):
     min_delay, max_delay = measure_takeover(create_rack, tmp_path, has_standby=False, outage_s=5)
     assert min_delay <= MAX_LATENESS_S, f"the value expires {min_delay:.1f} s late"
     assert max_delay >= -0.1
+
+
+def test_downtime_of_a_reboot_counts_although_a_port_stayed_attached(create_rack, tmp_path):
+    options = {"pool_file": tmp_path / "pool", "transport": "native"}
+    rack = create_rack().start_nodes(1, "16MiB", None, **options)
+    rack.put_value("key", b"value", ttl="1h")
+    put_time = time.monotonic()
+    with closing(Application(BUILD_DIRECTORY / "lib/librackpool.so", rack)) as application:
+        assert application.call("join") == "ok"
+        rack.run_command("down", "--keep-pool", reap_timeout=0)
+    time.sleep(MAX_LATENESS_S + 1)
+    with closing(Machine(tmp_path / "machine")) as machine:
+        rebooted_rack = Rack(rack.directory, machine.program)
+        rebooted_rack.start_nodes(1, "16MiB", None, **options)
+        expiry_time = time.monotonic() + get_time_to_live(rebooted_rack, "key")
+        rebooted_rack.run_command("down")
+    assert expiry_time <= put_time + 3600 + MAX_LATENESS_S

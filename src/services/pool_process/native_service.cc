@@ -5,6 +5,7 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/executor/kill_timer.h"
+#include "core/fabric/pool_file/superblock.h"
 #include "core/fabric/transport/native/mailbox_server.h"
 #include "core/pool/executor_clock_setup.h"
 #include "services/hosts/host_supervisor.h"
@@ -37,10 +38,16 @@ bool has_claim_of_earlier_boot(NativeFabric& fabric) {
   });
 }
 
+// All boots have the same HostId in a regular file, but only one uses that at a time.
+bool is_file_from_other_boot(const NativeFabric& fabric, std::uint64_t boot_hash) {
+  const std::uint64_t stored_hash = fabric.load_word(fabric.get_layout().server_boot);
+  return stored_hash != 0 && stored_hash != boot_hash;
+}
+
 class NativeService {
  public:
-  NativeService(hosts::HostPins pins, bool has_server_rebooted)
-      : pins_(std::move(pins)), has_server_rebooted_(has_server_rebooted) {
+  NativeService(hosts::HostPins pins, std::uint64_t boot_hash, bool has_server_rebooted)
+      : pins_(std::move(pins)), boot_hash_(boot_hash), has_server_rebooted_(has_server_rebooted) {
     sigemptyset(&signals_);
     sigaddset(&signals_, kStopSignal);
     sigaddset(&signals_, kOrphanSignal);
@@ -116,6 +123,8 @@ class NativeService {
   Status serve_until_signal(MailboxServer& server) {
     std::cout << "listening on mailboxes\n" << std::flush;
     host_monitor_.request_stop();
+    fabric_.get_host_table().store_protected_words(fabric_.get_layout().server_boot,
+                                                   {{boot_hash_}});
     Worker pin_releaser(fabric_.get_runtime());
     pin_releaser.start("pool-pins", ThreadPriority::normal, [this] {
       const Status status = pins_.release_pins_of_fenced_hosts();
@@ -175,6 +184,7 @@ class NativeService {
   }
 
   hosts::HostPins pins_;
+  const std::uint64_t boot_hash_;
   const bool has_server_rebooted_;
   NativeFabric& fabric_ = *pins_.get_fabric();
   const Duration poll_interval_ =
@@ -193,12 +203,16 @@ Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
   // A rack with a long lease expects long pauses of its hosts.
   const auto kill_timer = KillTimer::start(pins.get_lease_duration() / 8);
   if (!kill_timer) return tl::unexpected(kill_timer.error());
-  const bool has_server_rebooted = has_claim_of_earlier_boot(*pins.get_fabric());
-  RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*is_service=*/true));
-  hosts::HostSupervisor supervisor(pool_file, agent, log_message);
   std::error_code error;
   const bool is_file = is_regular_file(pool_file, error);
-  Status status = NativeService(pins, has_server_rebooted).run_service(is_standby, is_file);
+  RACKPOOL_ASSIGN(boot_id, read_boot_id());
+  const std::uint64_t boot_hash = hash_bytes(std::as_bytes(std::span(boot_id)));
+  const bool has_server_rebooted = is_file ? is_file_from_other_boot(*pins.get_fabric(), boot_hash)
+                                           : has_claim_of_earlier_boot(*pins.get_fabric());
+  RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*is_service=*/true));
+  hosts::HostSupervisor supervisor(pool_file, agent, log_message);
+  Status status =
+      NativeService(pins, boot_hash, has_server_rebooted).run_service(is_standby, is_file);
   // After kServerLock is free, because a node that stops before then leaves this to this process.
   supervisor.record_departure(std::nullopt);
   return status;

@@ -36,6 +36,8 @@ struct NativeLayout : ring::RingLayout {
   std::uint64_t spare_page = line_queues;
   // A word of the log's first line: the PoolOffset of the time line, or zero.
   std::uint64_t time_line_offset = log + kWordBytes;
+  // The next word: a hash of the kernel's boot id of the latest pool process, or zero.
+  std::uint64_t server_boot = time_line_offset + kWordBytes;
   std::uint64_t node_hosts = spare_page + kPageBytes;
   std::uint64_t departures = node_hosts + kMaxNodeCount * kWordBytes;
 };
