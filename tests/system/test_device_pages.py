@@ -9,7 +9,7 @@ from container_fixtures import compute_sha256, generate_bytes, push_shell_image,
 from device_fixtures import (assert_values, inject_device_fault, list_incarnations, put_values,
                              start_devices, wait_for_repair)
 from expected_failures import expect_promise, mark_known_issue
-from image_builder import Entry, build_layer
+from image_builder import Entry, build_image, build_layer
 from rack_driver import needs_root
 
 create_registry = container_fixtures.create_registry
@@ -127,3 +127,34 @@ def test_memory_of_lost_pages_takes_values(make_rack, registry):
     wait_for_repair(rack, DEVICE_COUNT - 2)
     assert_values(rack, {f"key{index}": value for index in range(160)})
     assert_no_damage(rack)
+
+
+def test_zstd_pages_that_a_gzip_layer_shares_have_two_copies(make_rack, registry):
+    files = {"data": generate_bytes(48 << 20)}
+    layer = build_layer(files, "zstd")
+    rack = start_devices(make_rack, 3, pool_size="384MiB")
+    wait_for_repair(rack, 3)
+    rack.run_command("pull", registry.push_image("other", build_image([files])), tenant="other")
+    root = rack.mount_image(registry.push_image("app", build_image([layer])))
+    registry.reset_counters()
+    inject_device_fault(rack, "erase", 1)
+    assert (root / "data").read_bytes() == files["data"]
+    assert registry.count_blob_bytes([layer.digest]) == 0
+
+
+@mark_known_issue("Only a load of a layer adds second copies.")
+def test_pooled_image_gets_two_copies_after_the_setting_is_raised(make_rack, registry):
+    data = generate_bytes(48 << 20)
+    layer = build_layer({"data": data})
+    image = registry.push_image("app", build_image([layer]))
+    rack = start_devices(make_rack, 3, pool_size="384MiB")
+    wait_for_repair(rack, 3)
+    rack.run_command("pull", image)
+    rack.inject_fault("kill", 0)
+    rack.run_command("node", "--detach", "--node=0", "--page-copies=2")
+    root = rack.mount_image(image)
+    registry.reset_counters()
+    inject_device_fault(rack, "erase", 1)
+    assert (root / "data").read_bytes() == data
+    fetched_bytes = registry.count_blob_bytes([layer.digest])
+    expect_promise(fetched_bytes == 0, f"{fetched_bytes} bytes were fetched again")

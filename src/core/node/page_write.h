@@ -19,6 +19,8 @@ struct PageWrite {
   Result<bool> result = false;
   // Of the page, if it is known.
   std::optional<SegmentId> segment;
+  // Set by the call: the version of the single copy that this write replaces, if any.
+  Version replaced_version = kAbsent;
 };
 
 struct PageWriteOptions {

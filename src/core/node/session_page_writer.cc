@@ -27,7 +27,7 @@ Status SessionWriter::insert_pages(std::span<PageWrite* const> writes,
     std::span publishes = std::span(publishes_).first(group_size);
     for (std::size_t index = 0; index < group_size; ++index) {
       objects_.prepare_publish(publishes[index], ObjectKind::page, writes[index]->key, hasher,
-                               writes[index]->bytes, kAbsent);
+                               writes[index]->bytes, writes[index]->replaced_version);
       port_.prefetch_lines(publishes[index].commit.probe.buckets.lines);
     }
     while (!publishes.empty()) {
@@ -99,7 +99,8 @@ Status SessionWriter::commit_pages(std::span<PageWrite* const> writes,
     write.result = status.map([] { return true; });
     if (status) {
       write.segment = layout_.get_segment_id(commit.object.get_offset());
-    } else if (has_error(status, ErrorCode::conflict)) {
+    } else if (has_error(status, ErrorCode::conflict) ||
+               (has_error(status, ErrorCode::corrupt) && write.replaced_version != kAbsent)) {
       write.result = false;
     } else if (!has_error(status, ErrorCode::full)) {
       return status;

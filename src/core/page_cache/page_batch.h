@@ -9,9 +9,10 @@ namespace rackpool::page_cache {
 inline constexpr std::size_t kMaxLargeBatchSize = 512;
 
 // As look_up_pages, for up to kMaxLargeBatchSize `lookups`. They share one read section, so the
-// caller bounds the bytes of their outputs.
+// caller bounds the bytes of their outputs. Unless `segments` is empty, it receives the segment of
+// each page that is found, at the index of its lookup.
 [[nodiscard]] Status look_up_large_batch(Session& session, std::span<Lookup> lookups,
-                                         PageAccess access);
+                                         PageAccess access, std::span<SegmentId> segments = {});
 
 // The same for any number of `lookups` on a network link. It takes one read section for each
 // SectionByteBudget of outputs, and returns the adapted budget.
@@ -19,7 +20,8 @@ inline constexpr std::size_t kMaxLargeBatchSize = 512;
                                                      PageAccess access = PageAccess::read);
 
 // As the public `insert_page`, for any number of `writes`, which share their round trips. After an
-// error, some of them may have been stored. `on_progress` is as in PageWriteOptions.
+// error, some of them may have been stored. `on_progress` is as in PageWriteOptions. A write for
+// two copies replaces a page that has one.
 [[nodiscard]] Status insert_pages(Session& session, std::span<PageWrite> writes,
                                   const std::function<void()>& on_progress = {});
 

@@ -24,7 +24,8 @@ Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess acc
   return look_up_large_batch(session, lookups, access);
 }
 
-Status look_up_large_batch(Session& session, std::span<Lookup> lookups, PageAccess access) {
+Status look_up_large_batch(Session& session, std::span<Lookup> lookups, PageAccess access,
+                           std::span<SegmentId> segments) {
   detail::SessionState& state = Access::get_state(session);
   if (state.is_inherited()) return detail::fail_inherited_requests(lookups);
   Member& member = state.get_member();
@@ -36,6 +37,7 @@ Status look_up_large_batch(Session& session, std::span<Lookup> lookups, PageAcce
     Lookup& lookup = lookups[index];
     if (lookup.result) {
       hit_segments.push_back(member.layout.get_segment_id(found[index].slot.get_offset()));
+      if (!segments.empty()) segments[index] = hit_segments.back();
     } else if (has_error(lookup.result, ErrorCode::corrupt)) {
       RACKPOOL_EVENT(damaged_page_erased);
       static_cast<void>(state.get_writer().erase_page(lookup.key));

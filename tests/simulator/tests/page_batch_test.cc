@@ -164,6 +164,46 @@ TEST(PageBatch, HintSelectsTheShardOfPagesWithTwoCopies) {
   });
 }
 
+// Node 0 inserts single copies before node 1 inserts the same pages, or at the same time.
+TEST(PageBatch, InsertOfTwoCopiesReplacesSingleOnes) {
+  for (const bool is_concurrent : {false, true}) {
+    Configuration configuration = make_configuration(2, 256, 1024);
+    configuration.device_count = 3;
+    configuration.has_single_copies = true;
+    run_rack(configuration, [=](World& world, Rack& rack) {
+      world.wait_until([&] { return world.devices->is_settled(); }, "scenario",
+                       [] { return "the pool does not become redundant"; });
+      const std::array<std::string_view, 4> names{"a", "b", "c", "d"};
+      const auto insert_named_pages = [&](PlacementHint hint, Node& node) {
+        Session session = node.open_session().value();
+        std::vector<PageWrite> writes;
+        writes.reserve(names.size());
+        for (const auto name : names) writes.push_back({{"", name}, to_bytes(name), hint});
+        EXPECT_TRUE(page_cache::insert_pages(session, writes));
+      };
+      rack.start_application_task(rack.get_process(NodeId{0}), "loader",
+                                  std::bind_front(insert_named_pages, 1));
+      if (!is_concurrent) rack.wait_for_application_tasks();
+      rack.run_on_node(NodeId{1}, std::bind_front(insert_named_pages, std::nullopt));
+      rack.wait_for_application_tasks();
+      rack.run_on_node(NodeId{0}, [&](Node& node) {
+        insert_named_pages(1, node);
+        Session session = node.open_session().value();
+        Member& member = detail::Access::get_state(session).get_member();
+        for (const auto name : names) {
+          std::byte byte{};
+          Lookup lookup{{"", name}, {&byte, 1}};
+          SegmentId segment{};
+          ASSERT_TRUE(page_cache::look_up_large_batch(
+              session, {&lookup, 1}, page_cache::PageAccess::probe, {&segment, 1}));
+          EXPECT_EQ(byte, to_bytes(name)[0]);
+          EXPECT_FALSE(member.segments.load_state(segment).is_single_copy()) << is_concurrent;
+        }
+      });
+    });
+  }
+}
+
 // The simulated clock counts round trips. Each page needs a segment of its own.
 TEST(PageBatch, ClaimsInDifferentShardsOverlap) {
   constexpr std::uint64_t kThreadCount = 4;
