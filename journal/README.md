@@ -541,7 +541,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [One failed attempt of a fill failed its waiting reads](bugs/failed-attempt-ended-waiting-reads.md)
 - [A lazy read ignored `images.retry_timeout`](bugs/lazy-read-ignored-retry-timeout.md)
 - [`optimize` failed once the registry had deleted another referrer](bugs/optimize-after-registry-garbage-collection.md)
-- [Three cases in which an image's bytes are read again](bugs/pages-that-are-fetched-again.md)
+- [Two cases in which an image's bytes are read again](bugs/pages-that-are-fetched-again.md)
+- [Concurrent fills downloaded a shared layer once each (I19)](bugs/concurrent-fills-repeated-a-layer.md)
 - [A denied fill failed reads of pooled pages while the pool was unreachable](bugs/denied-fill-did-not-wait-for-the-pool.md)
 - [A mirror's error page failed reads at once, if the registry refused the node](bugs/mirror-error-page-failed-reads.md)
 - [On busy cores, loads were taken over late, or needlessly (I9)](bugs/steal-time-misled-load-takeovers.md)

@@ -1,19 +1,22 @@
-# Three cases in which an image's bytes are read again
+# Two cases in which an image's bytes are read again
 
-**Found by** model-run tests of containers. **The fixes are open,** and none of the ideas was tried.
+**Found by** model-run tests of containers.
 
 ## S18: zstd pages have one copy if a gzip layer brought them first
 
 On three devices, a gzip image and then a zstd image with the same file were pulled, and a device was erased during a registry outage. The zstd image's container got `EIO`.
-Only a page's first insertion chooses its number of copies. By the code, the same holds for a start index's pages, and for images that were pooled before
-`images.page_copies` was raised. An insertion without a placement hint could replace a page that has one copy.
-**Test:** `test_zstd_pages_that_a_gzip_layer_shares_have_two_copies`, an expected failure.
+Only a page's first insertion chose its number of copies.
 
-## I19: concurrent fills download a shared layer once each
+**Fix.** An insertion that needs two copies looks at the segments of the pages that it finds, and replaces each single copy on condition of its version. It looks again
+after a lost race. The simulator found that a replaced page can be lost meanwhile, which then counts as such a race. Erasing first was rejected without a run: each
+erase takes its own round trips, and a full pool would lose the page.
 
-Four images with start indexes and one base layer started at once, and the registry sent that layer 4.2 times; without the indexes, once. A fill's lock is named by
-tenant, repository and chain, and the layer's load lock is taken only for the verification. By the code, several tenants that start one image, and a `pull` during a
-fill, behave alike. A fill could take each layer's load lock before it fetches the spans. **Test:** `test_concurrent_fills_download_a_shared_layer_once`, an expected failure.
+**Tests.** `test_zstd_pages_that_a_gzip_layer_shares_have_two_copies` was the expected failure. `PageBatch.InsertOfTwoCopiesReplacesSingleOnes` adds the race.
+
+**Cost.** On several devices, one more round trip for such a batch if it finds pages. The single copy takes space until its segment is evicted.
+
+**Open.** Pages that no load inserts again keep one copy: those of an image that was pooled before `images.page_copies` was raised
+(`test_pooled_image_gets_two_copies_after_the_setting_is_raised`), and by the code those that a rebuild reuses. That needs a background copy, which was not tried.
 
 ## I20: a mapped file that exceeds the container's memory limit
 

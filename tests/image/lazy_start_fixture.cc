@@ -158,6 +158,12 @@ void LazyStartFixture::hold_blob(const registry::ContentDigest& digest) {
   gate_->held_digests.insert(digest.to_string());
 }
 
+void LazyStartFixture::release_blob(const registry::ContentDigest& digest) {
+  const std::lock_guard lock(gate_->mutex);
+  gate_->held_digests.erase(digest.to_string());
+  gate_->released.notify_all();
+}
+
 void LazyStartFixture::release_blobs() {
   const std::lock_guard lock(gate_->mutex);
   gate_->held_digests.clear();

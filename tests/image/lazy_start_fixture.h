@@ -27,6 +27,7 @@ class LazyStartFixture : public StoreFixture {
                                          TestIndex index = {});
   // Responses for the blob, in any repository, have no body until `release_blobs`.
   void hold_blob(const registry::ContentDigest& digest);
+  void release_blob(const registry::ContentDigest& digest);
   void release_blobs();
   void wait_for_held_request();
   // Returns the bytes of the responses for the blob so far.

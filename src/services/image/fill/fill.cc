@@ -94,23 +94,15 @@ std::string make_fill_lock_name(const ImageRecord& record) {
                             record.get_claimed_chain_id().to_hex()});
 }
 
-Status fill_layers(Context& context, const ImageRecord& record, PageFetcher& fetcher,
-                   std::span<const std::size_t> absent_indexes,
-                   const std::set<std::size_t>& rebuildable_indexes, PageFetcher::Spools* spools,
-                   const FetchControl& control) {
-  PageFetcher::Spools filled_spools;
+Status rebuild_absent_layers(Context& context, const ImageRecord& record, PageFetcher& fetcher,
+                             std::span<const std::size_t> absent_indexes,
+                             const std::set<std::size_t>& rebuildable_indexes,
+                             const FetchControl& control) {
   std::vector<std::size_t> rebuilt_indexes;
-  for (const std::size_t index : absent_indexes) {
-    if (rebuildable_indexes.contains(index)) {
-      rebuilt_indexes.push_back(index);
-    } else if (spools != nullptr && fetcher.get_image().tables.contains(index)) {
-      filled_spools.try_emplace(index, context, record.layers[index].blob.size);
-    }
-  }
+  std::ranges::copy_if(absent_indexes, std::back_inserter(rebuilt_indexes),
+                       [&](std::size_t index) { return rebuildable_indexes.contains(index); });
   const auto fetch_and_rebuild = [&](const FetchControl& own_control) -> Status {
-    RACKPOOL_TRY(fetcher.fetch_layers(filled_spools, rebuilt_indexes, own_control));
-    std::erase_if(filled_spools, [](const auto& entry) { return entry.second.has_failed(); });
-    if (spools != nullptr) spools->swap(filled_spools);
+    RACKPOOL_TRY(fetcher.fetch_missing_pages(rebuilt_indexes, own_control));
     return run_in_parallel(rebuilt_indexes.size(), kMaxRebuildCount, [&](std::size_t step) {
       return rebuild_layer(context, record, record.layers[rebuilt_indexes[step]], fetcher,
                            own_control);
@@ -219,7 +211,7 @@ void Fill::run_fill() {
   if (verdict_ == Verdict::pending && is_rejected_elsewhere_)
     reject_index("another node has found that the layers differ from the index or the image");
   if (verdict_ == Verdict::confirmed) {
-    end_phase("verification");
+    end_phase("other layers and verification");
     spdlog::info("filled and verified {} for tenant {:?} ({})", record_->reference.to_string(),
                  record_->tenant, fmt::join(phase_durations_, ", "));
   }
@@ -370,18 +362,16 @@ Result<std::vector<ImageLayer>> Fill::load_layers(PageFetcher* fetcher) {
     return absent_indexes.empty();
   };
   std::optional<std::vector<ImageLayer>> layers;
-  PageFetcher::Spools spools;
   const auto load = [&](const std::function<void()>& report_progress) -> Status {
     const FetchControl control{[&] { report_progress(), record_progress(); }, stop_token};
     if (fetcher != nullptr) {
-      report_failure("fetch the spans",
-                     fill_layers(context_, claimed_record_, *fetcher, absent_indexes,
-                                 rebuilt_layers_, &spools, control));
-      end_phase("other pages");
+      report_failure("rebuild the layers",
+                     rebuild_absent_layers(context_, claimed_record_, *fetcher, absent_indexes,
+                                           rebuilt_layers_, control));
+      end_phase("rebuilt layers");
       RACKPOOL_TRY(is_loaded());
     }
-    RACKPOOL_ASSIGN(provided_layers, provide_layers(spools, control));
-    spools.clear();
+    RACKPOOL_ASSIGN(provided_layers, provide_layers(fetcher, absent_indexes, control));
     // The next start on any node then finds the verified tree too.
     std::ignore = open_tree(context_, claimed_record_, provided_layers, stop_token);
     layers = std::move(provided_layers);
@@ -394,26 +384,63 @@ Result<std::vector<ImageLayer>> Fill::load_layers(PageFetcher* fetcher) {
                                                 .stop_token = stop_token,
                                                 .on_holder_progress = [&] { record_progress(); }}));
   if (layers) return std::move(*layers);
-  return provide_layers(spools, {[&] { record_progress(); }, stop_token});
+  return provide_layers(/*fetcher=*/nullptr, {}, {[&] { record_progress(); }, stop_token});
 }
 
-Result<std::vector<ImageLayer>> Fill::provide_layers(PageFetcher::Spools& spools,
+void Fill::reuse_layer(PageFetcher& fetcher, const registry::ContentDigest& blob_digest) {
+  for (const auto& [layer_index, index_table] : fetcher.get_image().tables) {
+    const ImageLayer& layer = claimed_record_.layers[layer_index];
+    if (layer.blob.digest != blob_digest) continue;
+    const auto opened = find_layer_table(context_, layer).value_or(std::nullopt);
+    if (!opened) continue;
+    DigestSet digests;
+    for (const PageRecord& page : opened->table.shared.pages) digests.insert(page.digest);
+    // Otherwise reads fetch their spans.
+    std::ignore = fetcher.reuse_pages(digests);
+  }
+}
+
+Result<std::vector<ImageLayer>> Fill::provide_layers(PageFetcher* fetcher,
+                                                     std::span<const std::size_t> absent_indexes,
                                                      const FetchControl& control) {
   std::uint64_t fetched_bytes = 0;
+  std::set<registry::ContentDigest> reused_blobs;
   const auto report_progress = [&](std::span<const LayerProgress> layers) {
     std::uint64_t total_bytes = 0;
     for (const LayerProgress& layer : layers) total_bytes += layer.fetched_bytes;
     if (std::exchange(fetched_bytes, total_bytes) != total_bytes) control.report_progress();
+    const auto is_pending = [](const LayerProgress& layer) {
+      return layer.state == LayerState::waiting || layer.state == LayerState::loading;
+    };
+    if (fetcher == nullptr || std::ranges::none_of(layers, is_pending)) return;
+    for (const LayerProgress& layer : layers) {
+      if (layer.state == LayerState::cached && reused_blobs.insert(layer.digest).second)
+        reuse_layer(*fetcher, layer.digest);
+    }
+  };
+  // After one failure, the other layers do not wait for the same one.
+  std::atomic<bool> uses_index{fetcher != nullptr};
+  const auto fetch_copy = [&](const ImageLayer& layer, const std::function<void()>& report_to_lock,
+                              const std::stop_token& stop_token) -> LayerProvider::BlobCopy {
+    if (!uses_index || !fetcher->get_image().tables.contains(layer.index)) return nullptr;
+    const auto spool = std::make_shared<BlobSpool>(context_, layer.blob.size);
+    const Status status = run_with_stall_timeout(
+        context_.options.stall_timeout,
+        {[&] { report_to_lock(), control.report_progress(); }, stop_token},
+        [&](const FetchControl& own_control) {
+          return fetcher->fetch_blob(layer.index, *spool, absent_indexes, own_control);
+        });
+    if (!stop_token.stop_requested()) report_failure("fetch the spans", status);
+    if (!status) uses_index = false;
+    if (!status || spool->has_failed()) return nullptr;
+    return std::bind_front(&BlobSpool::stream_blob, spool);
   };
   Result<ProvidedLayers> provided;
   const auto attempt = [&](const registry::Keychain& keychain) {
     claimed_record_.keychain = keychain;
     LayerProvider provider(context_, claimed_record_, control.stop_token, /*is_for_start=*/true);
     if (is_image_suspect_) provider.treat_wrong_bytes_as_outage();
-    for (const auto& [layer_index, spool] : spools) {
-      provider.add_blob_copy(record_->layers[layer_index].blob.digest,
-                             std::bind_front(&BlobSpool::stream_blob, &spool));
-    }
+    provider.set_copy_fetcher(fetch_copy);
     provided = provider.provide_layers(report_progress);
     return provided.map([](const ProvidedLayers&) {});
   };

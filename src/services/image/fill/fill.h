@@ -1,10 +1,10 @@
 // Bringing the rest of a lazily started image into the pool, and verifying its index.
 //
-//   start pack -> all other pages, in parallel -> an ordinary load of each layer -> comparison
+//   start pack -> for each layer: its other pages in parallel, and an ordinary load -> comparison
 //
-// One node of the rack runs each of the first three steps, and another takes over if it stalls or
-// fails. Every node compares the tables itself, so no verdict can be lost. Meanwhile a read fetches
-// the span of a page that has not arrived.
+// One node of the rack loads the pack, and one each layer, under the same lock as a pull of any
+// image with that layer. Another takes over if it stalls or fails. Every node compares the tables
+// itself, so no verdict can be lost. Meanwhile a read fetches the span of a page that it lacks.
 #pragma once
 
 #include <future>
@@ -18,13 +18,13 @@ namespace rackpool::image {
 // Names the lock under which one node downloads the absent layers of an indexed image.
 [[nodiscard]] std::string make_fill_lock_name(const ImageRecord& record);
 
-// Fetches the pages of the layers `absent_indexes` of `record`, and rebuilds those that are in
-// `rebuildable_indexes`. It skips the others if `spools` is null, and otherwise adds their complete
-// blobs to it. After an error, an ordinary load can still succeed.
-[[nodiscard]] Status fill_layers(Context& context, const ImageRecord& record, PageFetcher& fetcher,
-                                 std::span<const std::size_t> absent_indexes,
-                                 const std::set<std::size_t>& rebuildable_indexes,
-                                 PageFetcher::Spools* spools, const FetchControl& control);
+// Rebuilds those of the layers `absent_indexes` of `record` that are in `rebuildable_indexes`.
+// After an error, an ordinary load can still succeed.
+[[nodiscard]] Status rebuild_absent_layers(Context& context, const ImageRecord& record,
+                                           PageFetcher& fetcher,
+                                           std::span<const std::size_t> absent_indexes,
+                                           const std::set<std::size_t>& rebuildable_indexes,
+                                           const FetchControl& control);
 
 // Whether a node has found that the index `index_digest` misstates the image of `record`.
 [[nodiscard]] bool is_index_rejected(Context& context, const ImageRecord& record,
@@ -84,8 +84,12 @@ class Fill {
   void load_pack(PageFetcher& fetcher);
   // Returns the image's verified layers. With a null `fetcher`, it loads them as a pull does.
   [[nodiscard]] Result<std::vector<ImageLayer>> load_layers(PageFetcher* fetcher);
-  [[nodiscard]] Result<std::vector<ImageLayer>> provide_layers(PageFetcher::Spools& spools,
-                                                               const FetchControl& control);
+  // With a `fetcher`, it downloads the layers `absent_indexes` through the index.
+  [[nodiscard]] Result<std::vector<ImageLayer>> provide_layers(
+      PageFetcher* fetcher, std::span<const std::size_t> absent_indexes,
+      const FetchControl& control);
+  // Lets reads use the pages of a layer that another load has verified for the tenant.
+  void reuse_layer(PageFetcher& fetcher, const registry::ContentDigest& blob_digest);
   // Calls `retry_now` if the fill was denied, and the tenant's credentials have changed since.
   void retry_with_new_credentials();
   // Clears the failures of earlier credentials.
@@ -128,11 +132,11 @@ class Fill {
   std::atomic<TimePoint> pack_deadline_{TimePoint::min()};
   // LayerSource::hash_credentials at the start of the latest attempt. Guarded by `mutex_`.
   std::size_t credentials_hash_ = 0;
-  // Only `run_fill` uses these five.
+  std::atomic<std::uint64_t> step_failure_count_{0};
+  // Only `run_fill` uses these four.
   // Whether the previous attempt has ended as one of an invalid image does.
   bool is_image_suspect_ = false;
   std::set<std::size_t> rebuilt_layers_;
-  std::uint64_t step_failure_count_ = 0;
   TimePoint phase_start_time_ = std::chrono::steady_clock::now();
   std::vector<std::string> phase_durations_;
 

@@ -152,8 +152,8 @@ Status FillTable::rebuild_layers(ImageRecord& record, bool is_for_start, IndexDo
     PageFetcher fetcher(context_, page_buffer_, std::make_shared<ImageRecord>(record), image);
     const auto rebuildable_indexes =
         fetcher.reuse_pages(earlier_pages).value_or(std::set<std::size_t>());
-    const Status status = fill_layers(context_, record, fetcher, indexes, rebuildable_indexes,
-                                      /*spools=*/nullptr, {report_progress, stop_token});
+    const Status status = rebuild_absent_layers(context_, record, fetcher, indexes,
+                                                rebuildable_indexes, {report_progress, stop_token});
     downloads.fetched_bytes += image->fetched_bytes + fetcher.get_fetched_bytes();
     RACKPOOL_TRY(check_not_stopped(stop_token));
     if (!status) report_ignored_index(context_, record, status.error().describe());

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <numeric>
 
 #include "core/base/parallel.h"
+#include "services/image/pull/layer_provider.h"
 #include "services/image/storage/page_batcher.h"
 
 namespace rackpool::image {
@@ -26,15 +28,18 @@ constexpr std::uint64_t kEstimateMarginBytes = 16 << 10;
 // advantage that its proof serves other tenants and repositories.
 constexpr double kMaxRebuildShare = 0.75;
 
+unsigned get_max_connection_count() {
+  return std::clamp(kConnectionsPerCore * std::thread::hardware_concurrency(), kConnectionsPerCore,
+                    kMaxConnectionCount);
+}
+
 // Runs the steps on one connection each. The first failure cancels the others, and is returned.
 Status run_downloads(std::size_t step_count, const FetchControl& control,
-                     const std::function<Status(std::size_t, const FetchControl&)>& run_step) {
+                     const std::function<Status(std::size_t, const FetchControl&)>& run_step,
+                     unsigned thread_count = get_max_connection_count()) {
   CombinedStopSource stop_source(control.stop_token, {});
   const FetchControl step_control{control.report_progress, stop_source.get_token()};
   std::atomic_flag has_failed;
-  const unsigned thread_count =
-      std::clamp(kConnectionsPerCore * std::thread::hardware_concurrency(), kConnectionsPerCore,
-                 kMaxConnectionCount);
   return run_in_parallel(step_count, thread_count, [&](std::size_t step) {
     Status status = check_not_stopped(step_control.stop_token).and_then([&] {
       return run_step(step, step_control);
@@ -396,23 +401,40 @@ Status PageFetcher::fetch_group(PageId page, bool is_repeated, const FetchContro
        .stop_token = control.stop_token});
 }
 
-Status PageFetcher::fetch_layers(Spools& spools, std::span<const std::size_t> rebuilt_layers,
-                                 const FetchControl& control) {
+Status PageFetcher::fetch_missing_pages(std::span<const std::size_t> layer_indexes,
+                                        const FetchControl& control) {
   receipts_.read_all_receipts();
-  std::uint64_t blob_bytes = 0;
-  for (const auto& [layer_index, spool] : spools)
-    blob_bytes += record_->layers[layer_index].blob.size;
-  // With several runs for each connection, all of them end at about the same time.
-  const std::uint64_t run_bytes =
-      std::clamp(blob_bytes / (4 * kMaxConnectionCount), kMinRunBytes, kMaxRunBytes);
   std::vector<PageRun> runs;
-  for (const std::size_t layer_index : rebuilt_layers)
+  for (const std::size_t layer_index : layer_indexes)
     std::ranges::copy(plan_missing_runs(layer_index), std::back_inserter(runs));
-  for (auto& [layer_index, spool] : spools)
-    std::ranges::copy(plan_blob_runs(layer_index, spool, run_bytes), std::back_inserter(runs));
   return run_downloads(runs.size(), control, [&](std::size_t step, const FetchControl& own) {
     return fetch_run(runs[step], own);
   });
+}
+
+Status PageFetcher::fetch_blob(std::size_t layer_index, BlobSpool& spool,
+                               std::span<const std::size_t> absent_indexes,
+                               const FetchControl& control) {
+  const auto blob_bytes = static_cast<double>(record_->layers[layer_index].blob.size);
+  std::vector<double> sizes;
+  for (const std::size_t index : absent_indexes)
+    sizes.push_back(static_cast<double>(record_->layers[index].blob.size));
+  // No layers that load at the same time have more bytes than the largest ones.
+  std::ranges::sort(sizes, std::greater());
+  sizes.resize(std::min<std::size_t>(sizes.size(), kMaxConcurrentLayerCount));
+  const double total_bytes = std::max({std::reduce(sizes.begin(), sizes.end()), blob_bytes, 1.0});
+  const auto connection_count =
+      1 + static_cast<unsigned>(blob_bytes / total_bytes *
+                                static_cast<double>(get_max_connection_count() - sizes.size()));
+  // With several runs for each connection, all of them end at about the same time.
+  const std::uint64_t run_bytes =
+      std::clamp(static_cast<std::uint64_t>(total_bytes / (4 * kMaxConnectionCount)), kMinRunBytes,
+                 kMaxRunBytes);
+  const std::vector<PageRun> runs = plan_blob_runs(layer_index, spool, run_bytes);
+  return run_downloads(
+      runs.size(), control,
+      [&](std::size_t step, const FetchControl& own) { return fetch_run(runs[step], own); },
+      connection_count);
 }
 
 Status PageFetcher::fetch_run(const PageRun& run, const FetchControl& control) {

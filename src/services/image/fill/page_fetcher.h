@@ -19,9 +19,6 @@ namespace rackpool::image {
 // Thread-safe. `context` and `page_buffer` must outlive it.
 class PageFetcher {
  public:
-  // By layer index.
-  using Spools = std::map<std::size_t, BlobSpool>;
-
   PageFetcher(Context& context, PageBuffer& page_buffer, RecordPointer record,
               std::shared_ptr<const IndexedImage> image);
 
@@ -43,9 +40,14 @@ class PageFetcher {
   // Fetches the span group of `page`, which is no hole. With `is_repeated`, the pool has not kept
   // the page, so the node's page buffer gets it too.
   [[nodiscard]] Status fetch_group(PageId page, bool is_repeated, const FetchControl& control);
-  // Fetches the whole blobs of `spools` into those, and of `rebuilt_layers` only the missing pages.
-  [[nodiscard]] Status fetch_layers(Spools& spools, std::span<const std::size_t> rebuilt_layers,
-                                    const FetchControl& control);
+  // Fetches the pages of `layer_indexes` that are not supplied.
+  [[nodiscard]] Status fetch_missing_pages(std::span<const std::size_t> layer_indexes,
+                                           const FetchControl& control);
+  // Fetches the layer's pages, and its whole blob into `spool`. It shares the connections with the
+  // calls for other layers of `absent_indexes`, in proportion to their sizes.
+  [[nodiscard]] Status fetch_blob(std::size_t layer_index, BlobSpool& spool,
+                                  std::span<const std::size_t> absent_indexes,
+                                  const FetchControl& control);
   // Returns a range of one of the index's blobs.
   [[nodiscard]] Result<std::string> fetch_bytes(const registry::Descriptor& blob,
                                                 registry::ByteRange range,

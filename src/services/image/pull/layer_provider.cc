@@ -23,7 +23,6 @@ constexpr unsigned kMaxWorkerCount = 16;
 constexpr std::size_t kRemoteBatchBytes = 8 << 20;
 constexpr unsigned kRemoteBatchCount = 12;
 constexpr unsigned kMinRemoteBatchCount = 4;
-constexpr unsigned kMaxConcurrentLayerCount = 4;
 // The layers that one node loads share its link. If round trips take kMinSlowRoundTrip, a further
 // loader thus waits for a fraction of the previous load, in which the other nodes of a rollout take
 // the other layers.
@@ -400,6 +399,8 @@ Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,
 Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& permits) {
   const ImageLayer& layer = *job.layer;
   job.state = LayerState::loading;
+  const BlobCopy copy =
+      fetch_copy_ ? fetch_copy_(layer, permits.report_progress, stop_source_.get_token()) : nullptr;
   const auto stream_and_report = [&](registry::EndpointSelection* selection,
                                      const registry::BlobSink& sink,
                                      const std::stop_token& stop_token) {
@@ -409,7 +410,7 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
       permits.report_progress();
       return sink(bytes);
     };
-    return stream_blob(layer, count_bytes, *selection, stop_token);
+    return copy ? copy(count_bytes) : stream_blob(layer, count_bytes, *selection, stop_token);
   };
   const std::uint64_t layer_hash = hash_text(layer.blob.digest.to_string(), 0);
   const auto store_and_report = [&](std::span<const CutPage> pages) {
@@ -478,8 +479,6 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
 Status LayerProvider::stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
                                   registry::EndpointSelection& selection,
                                   const std::stop_token& stop_token) {
-  if (const auto copy = blob_copies_.find(layer.blob.digest); copy != blob_copies_.end())
-    return copy->second(sink);
   const registry::Repository& repository = record_.reference.repository;
   const CombinedStopSource stop_source(stop_token, stop_source_.get_token());
   Status status = context_.report_blob_status(

@@ -9,6 +9,8 @@
 
 namespace rackpool::image {
 
+// Of one LayerProvider.
+inline constexpr unsigned kMaxConcurrentLayerCount = 4;
 // A load for a start protects one page in this many.
 inline constexpr unsigned kProtectionSamplePeriod = 4;
 // Equals PageUsage's kUnusedSegmentAge, so that an unread image's pooled layers rank with its new
@@ -69,10 +71,14 @@ class LayerProvider {
 
   // Passes a whole blob, as the record's repository has supplied it, to its argument.
   using BlobCopy = std::function<Status(const registry::BlobSink&)>;
-  // Precedes all other calls. Loads of that blob read `copy` instead of the registry.
-  void add_blob_copy(const registry::ContentDigest& digest, BlobCopy copy) {
-    blob_copies_[digest] = std::move(copy);
-  }
+  // Downloads the blob of `layer` in another way, or returns null. It is called on any thread,
+  // under the layer's load lock.
+  using CopyFetcher =
+      std::function<BlobCopy(const ImageLayer& layer, const std::function<void()>& report_progress,
+                             const std::stop_token& stop_token)>;
+  // Precedes all other calls. A load then reads the result of `fetch_copy`, if there is one,
+  // instead of the registry.
+  void set_copy_fetcher(CopyFetcher fetch_copy) { fetch_copy_ = std::move(fetch_copy); }
 
   // Precedes all other calls. A load then fails with `corrupt` or `invalid_argument` only for a
   // blob that matches its digest, and with `io_error` if the registry has sent anything else.
@@ -150,7 +156,7 @@ class LayerProvider {
   // True from the start of `provide_layers` until a job gets a permit or ends. `open_layer` serves
   // the reads of running containers, and so has no such timeout.
   std::atomic<bool> has_queue_timeout_{false};
-  std::map<registry::ContentDigest, BlobCopy> blob_copies_;
+  CopyFetcher fetch_copy_;
   // One for each distinct blob.
   std::deque<Job> jobs_;
   std::map<registry::ContentDigest, Job*> jobs_by_blob_;
