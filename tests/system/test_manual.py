@@ -73,3 +73,9 @@ def test_manual_is_within_its_word_limit():
     assert sum(len(page.read_text().split()) for page in MANUAL_PAGES
                if page.name not in ("known-issues.md", "performance.md", "upgrade.md")
                ) <= MAX_WORD_COUNT
+
+
+def test_rolling_upgrade_waits_for_redundancy():
+    code_blocks = re.findall(r"(?s)```.*?```", (ROOT / "docs/upgrade.md").read_text())
+    restart_blocks = [block for block in code_blocks if "try-restart rackpool-pool" in block]
+    assert restart_blocks and all("pool.is_redundant" in block for block in restart_blocks)
