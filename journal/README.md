@@ -113,6 +113,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A second rack with copied settings destroyed a pool through a shared etcd](bugs/second-rack-shared-the-map-key.md)
 - [`rackpool status` prevented the failover of a device that no node reached](bugs/status-hid-an-isolated-device.md)
 - [An executor's successor accepted an overwrite of an unsealed value](bugs/successor-forgets-written-lines.md)
+- [A drained or new device could not be added after another device's failover](bugs/unused-device-stayed-isolated.md)
+- [The upgrade page stopped a device before the second copies were back](bugs/upgrade-stopped-the-only-copy.md)
 - [The error of `up` about etcd quoted an unrelated log line](bugs/up-omitted-the-etcd-error.md)
 - [Waits that grow with the size of the pool](bugs/waits-that-grow-with-the-pool.md)
 - [`is_redundant` is true beside a failed link between devices, and the next failure stops the pool](bugs/redundant-beside-failed-link.md)

@@ -89,6 +89,23 @@ class MoveTest : public testing::Test {
     EXPECT_EQ(get_state(id), DeviceState::drained);
   }
 
+  // Nodes send a device nothing until a change of a chain makes them load a map in which it serves.
+  void expect_share_after_failover_without_polls(std::uint32_t id) {
+    rack.isolated_devices = {id};
+    rack.kill_device(0);
+    rack.store.is_up = false;
+    rack.run_for(2s);
+    rack.store.is_up = true;
+    rack.restart_device(0);
+    wait_for_redundancy(rack);
+    rack.run_for(10s);
+    commit_change(rack, id, DeviceState::serving);
+    ASSERT_NE(rack.run_until([&] { return count_members(rack.get_stored_map())[id] != 0; }), kNever)
+        << rack.describe_state();
+    rack.isolated_devices.clear();
+    EXPECT_GE(run_moves_with_redundancy(rack)[id], 2);
+  }
+
   VirtualRack rack{4};
 };
 
@@ -105,6 +122,24 @@ TEST_F(MoveTest, NewDeviceGetsItsShareOnlyOnceItIsAdded) {
   commit_change(rack, 4, DeviceState::serving);
   EXPECT_THAT(run_moves_with_redundancy(rack),
               testing::AllOf(testing::SizeIs(5), Each(AnyOf(2, 3, 4))));
+}
+
+TEST_F(MoveTest, NewDeviceIsAddedAfterAFailover) {
+  rack.start_new_device();
+  expect_share_after_failover_without_polls(4);
+}
+
+TEST_F(MoveTest, DrainedDeviceIsAddedAfterAFailover) {
+  drain_device(2);
+  expect_share_after_failover_without_polls(2);
+}
+
+TEST_F(MoveTest, DeviceThatWasIsolatedBeforeItsDrainIsAdded) {
+  rack.isolated_devices = {2};
+  rack.run_for(10s);
+  ASSERT_TRUE(rack.processes[2]->make_report().is_isolated);
+  drain_device(2);
+  expect_share_after_failover_without_polls(2);
 }
 
 TEST_F(MoveTest, DrainedDeviceStaysEmptyUntilItRestarts) {

@@ -25,6 +25,12 @@ bool reaches_other_process(const DeviceReport& observer, const DeviceReport& rep
          std::chrono::milliseconds(observer.silence_ms.at(device)) < kFailureTimeout;
 }
 
+// Whether nodes that have the map of `report` send requests to `device`.
+bool is_polled_device(const DeviceReport& report, DeviceId device) {
+  return to_integer(device) < report.device_states.size() &&
+         report.device_states[to_integer(device)] != DeviceState::drained;
+}
+
 std::size_t count_confirming_peers(const RackView& view) {
   return std::ranges::count_if(view.reports, [&](const std::optional<DeviceReport>& report) {
     return report && report->device != view.own_device &&
@@ -245,11 +251,16 @@ Status FailureDetector::record_response(std::uint64_t heartbeat_number, DeviceRe
     return status;
   }
   known_device_count_ = std::max(known_device_count_, report.device_states.size());
-  if (peer.report && report.poll_count > peer.report->poll_count)
-    isolation_.period_poll_count += report.poll_count - peer.report->poll_count;
-  if (peer.report && report.attached_poll_count > peer.report->attached_poll_count)
-    attached_isolation_.period_poll_count +=
-        report.attached_poll_count - peer.report->attached_poll_count;
+  // An isolated device gets no replica once it is added, so no node would learn of it and probe it.
+  if (own_report.has_adopted_map && !is_polled_device(own_report, own_device_)) {
+    isolation_ = attached_isolation_ = {};
+  } else if (peer.report && is_polled_device(report, own_device_)) {
+    if (report.poll_count > peer.report->poll_count)
+      isolation_.period_poll_count += report.poll_count - peer.report->poll_count;
+    if (report.attached_poll_count > peer.report->attached_poll_count)
+      attached_isolation_.period_poll_count +=
+          report.attached_poll_count - peer.report->attached_poll_count;
+  }
   const bool is_first_report = !peer.report || peer.report->process_id != report.process_id;
   const std::uint64_t confirmation_heartbeat = is_first_report || report.names_process(own_report)
                                                    ? report.heartbeat_count
