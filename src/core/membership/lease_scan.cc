@@ -61,21 +61,15 @@ void EpochHistory::record(Epoch epoch, TimePoint now) {
     const auto tick_count =
         static_cast<std::int64_t>(std::min(count_lag(latest_.epoch, epoch), kMaxLagEpochs));
     const Duration expected_gap = tick_count * std::exchange(tick_period_, gap / tick_count);
-    if (gap - expected_gap > min_stall_) stall_duration_ += step - std::min(step, expected_gap);
-    watched_time_ += step;
+    watched_time_ += gap - expected_gap > min_stall_ ? std::min(step, expected_gap) : step;
   }
   latest_ = {epoch, now};
   // The bound matters only while this node's clock is stopped.
-  if (!recent_.full()) recent_.push_back({epoch, watched_time_, stall_duration_});
-  while (!recent_.empty() && compute_age(recent_.front()) >= max_age_) {
+  if (!recent_.full()) recent_.push_back({epoch, watched_time_});
+  while (!recent_.empty() && watched_time_ - recent_.front().time >= max_age_) {
     deadline_epoch_ = recent_.front().epoch;
     recent_.pop_front();
   }
-}
-
-Duration EpochHistory::compute_age(const Observation& observation) const {
-  return watched_time_ - observation.time -
-         std::min(stall_duration_ - observation.stall_duration, max_step_);
 }
 
 bool has_attached_peer(Port& port) {

@@ -16,8 +16,7 @@ namespace rackpool {
 // by at most `max_step` between two, so it never overestimates an age.
 //
 // A tick that is over `min_stall` later than the previous rate predicts shows that no node was
-// running. An age omits that delay, but at most `max_step` in all, so that a throttled rack still
-// fences within the lease.
+// running. An age omits every such delay.
 class EpochHistory {
  public:
   EpochHistory(Duration max_age, Duration max_step, Duration tick_interval,
@@ -38,17 +37,13 @@ class EpochHistory {
   struct Observation {
     Epoch epoch;
     TimePoint time;
-    Duration stall_duration{};
   };
-  [[nodiscard]] Duration compute_age(const Observation& observation) const;
 
   Duration max_age_;
   Duration max_step_;
   Duration min_stall_;
   // The time for each epoch between the last two observations.
   Duration tick_period_;
-  // The part of `watched_time_` in which all nodes were stalled.
-  Duration stall_duration_{};
   Observation latest_{Epoch{kAllOnes}, {}};
   // On the clock that advances with ticks.
   TimePoint watched_time_;

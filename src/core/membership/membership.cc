@@ -14,7 +14,7 @@ Epoch choose_first_epoch(const ReplicaValues& epochs) {
   return Epoch{epochs.is_consistent() ? epochs.get_minimum() : epochs.get_median()};
 }
 
-// A longer `max_lease_age` already allows for a stall.
+// Stalls first use up the part of `max_lease_age` that exceeds `max_heartbeat_age`.
 Duration get_min_lease_stall(const LeaseTiming& timing) {
   return timing.max_lease_age > timing.parameters.renew_deadline ? Duration::max()
                                                                  : timing.min_stall;
@@ -380,7 +380,7 @@ void Membership::scan_leases(Epoch epoch, const ReplicaValues& safe_epochs) {
   const DeadlineEpochs deadlines{
       std::max(history_.get_deadline_epoch(),
                timing_.compute_deadline_epoch(epoch, timing_.max_heartbeat_age)),
-      std::max(lease_history_.get_deadline_epoch(),
+      std::max(std::min(lease_history_.get_deadline_epoch(), history_.get_deadline_epoch()),
                timing_.compute_deadline_epoch(epoch, timing_.max_lease_age))};
   std::optional<LeaseScan> scan = scanner_.scan(epoch, deadlines);
   if (!scan) return;
