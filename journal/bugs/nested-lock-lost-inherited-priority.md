@@ -13,5 +13,4 @@ of a chain adds up to 20 ms.
 
 **Cost.** Two atomic operations for each sleep of a real-time waiter.
 
-**Open.** A line in write-back and a TCP connection record no owner, so their holders inherit nothing.
-`WriteBackPriorityTest.WriterOfALineHasTheWaitersPriority` expects that failure for the line.
+A line in write-back and a TCP connection had no owner at all; see [that fix](starved-owner-of-a-line-or-connection.md).

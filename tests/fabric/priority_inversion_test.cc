@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 
@@ -9,6 +8,11 @@
 #include "core/base/runtime.h"
 #include "core/fabric/cache/link_cache.h"
 #include "core/fabric/cache/sequence_lock.h"
+#include "core/fabric/transport/tcp/credentials.h"
+#include "core/fabric/transport/tcp/protocol.h"
+#include "fabric/contract_suite.h"
+#include "fabric/temporary_pool.h"
+#include "services/pool_process/pool_server.h"
 #include "support/wait_until.h"
 
 namespace rackpool {
@@ -149,7 +153,6 @@ struct WriteCallbackLink final : Link {
 
 using WriteBackPriorityTest = PriorityInversionTest<Mutex>;
 
-// A known issue, so the assertion is expected to fail: a `writing` line records no owner.
 TEST_F(WriteBackPriorityTest, WriterOfALineHasTheWaitersPriority) {
   const Geometry geometry{
       .port_count = 1, .segment_count = 1, .segment_shift = 12, .control_bytes = 4096};
@@ -169,12 +172,75 @@ TEST_F(WriteBackPriorityTest, WriterOfALineHasTheWaitersPriority) {
       set_real_time_priority(2);
       flush_line();
     });
-    has_inherited = wait_until([] { return read_effective_priority(gettid()) != 0; }, 300ms);
+    has_inherited = wait_until([] { return read_effective_priority(gettid()) != 0; });
   };
   cache.store(line.offset, std::array<std::byte, kLineBytes>{});
   flush_line();
   ASSERT_TRUE(waiter.joinable());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_inherited), "has_inherited");
+  EXPECT_TRUE(has_inherited);
+  EXPECT_EQ(read_effective_priority(gettid()), 0);
+}
+
+// A link whose lease channel is reserved has one other connection until its next admission.
+class ConnectionPriorityTest : public PriorityInversionTest<Mutex> {
+ protected:
+  ConnectionPriorityTest() {
+    const std::filesystem::path credentials = pool_.get_directory() / "credentials";
+    EXPECT_TRUE(create_credentials(credentials));
+    server_ = tcp::PoolServer::start({pool_.get_path(), "127.0.0.1:0", credentials, 2}).value();
+    link_ = open_fabric({.address = server_->get_address(), .credentials_directory = credentials})
+                .value()
+                ->attach({})
+                .value();
+    link_->reserve_lease_channel();
+  }
+
+  static Geometry make_geometry() {
+    Geometry geometry = make_test_geometry();
+    geometry.segment_shift = 20;
+    return geometry;
+  }
+
+  // Calls `body` between the two frames of a read.
+  void hold_connection(const std::function<void()>& body) {
+    std::vector<std::byte> bytes(2 * tcp::kMaxDataBytes);
+    link_->stream_lines({{LineRead{geometry_.get_segment_offset(SegmentId{0}), bytes}}},
+                        [&](std::size_t) { body(); });
+  }
+
+  // Stores the number of earlier increments in `result`.
+  std::jthread start_increment(int priority, std::uint64_t& result) {
+    return std::jthread([this, priority, &result] {
+      if (priority != 0) set_real_time_priority(priority);
+      waiter_id_ = gettid();
+      WordOperation increment{WordOperation::Kind::fetch_add, geometry_.get_control_offset(), 1};
+      link_->execute({&increment, 1});
+      result = increment.result;
+    });
+  }
+
+  const Geometry geometry_ = make_geometry();
+  const TemporaryPool pool_{geometry_};
+  std::unique_ptr<tcp::PoolServer> server_;
+  std::unique_ptr<Link> link_;
+};
+
+TEST_F(ConnectionPriorityTest, OwnerHasThePriorityOfAWaiterThatPrecedesNormalWaiters) {
+  std::uint64_t normal_result = kAllOnes;
+  std::uint64_t real_time_result = kAllOnes;
+  std::vector<std::jthread> waiters;
+  hold_connection([&] {
+    waiters.push_back(start_increment(0, normal_result));
+    EXPECT_TRUE(wait_until([&] { return waiter_id_ != 0; }));
+    std::this_thread::sleep_for(50ms);
+    EXPECT_EQ(read_effective_priority(gettid()), 0);
+    waiters.push_back(start_increment(2, real_time_result));
+    EXPECT_TRUE(wait_until([] { return read_effective_priority(gettid()) == 2; }));
+  });
+  waiters.clear();
+  EXPECT_EQ(real_time_result, 0);
+  EXPECT_EQ(normal_result, 1);
+  EXPECT_EQ(read_effective_priority(gettid()), 0);
 }
 
 }  // namespace

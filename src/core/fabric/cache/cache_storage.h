@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <bitset>
 #include <cstring>
 #include <memory>
 #include <vector>
@@ -26,6 +27,7 @@ namespace rackpool {
 struct alignas(kLineBytes) CacheGroup {
   static constexpr std::size_t kMaxLineCount = 64;
   static constexpr std::uint32_t kInvalidTag = 0;
+  static constexpr std::size_t kMaxWriterCount = 128;
 
   SequenceLock lock;
   std::uint32_t generation = 0;
@@ -36,6 +38,8 @@ struct alignas(kLineBytes) CacheGroup {
   std::uint64_t writing = 0;
   // The line's frame number plus 1.
   std::array<std::uint32_t, kMaxLineCount> tags{};
+  // The threads that write the `writing` lines, by their index in LinkCache's OwnerTable.
+  std::bitset<kMaxWriterCount> writers;
 };
 
 // The part of a non-empty byte range that lies in one frame.

@@ -175,19 +175,28 @@ template <typename Selector>
 void LinkCache::write_back(std::span<const Flush> flushes, Selector select) {
   ArenaVector<LineWrite> writes;
   ArenaVector<std::pair<CacheGroup*, std::uint64_t>> claims;
+  bool has_waited = false;
+  std::size_t awaited_index = 0;
   for (bool must_wait = true; must_wait; writes.clear(), claims.clear()) {
     must_wait = false;
+    WriterSet awaited_writers;
+    std::optional<WriterTable::Scope> writer(std::in_place, writer_table_);
+    const std::optional<std::size_t> writer_index = writer->get_index();
     const std::uint32_t ticket = write_completions_.get_ticket();
     const auto claim_lines = [&](const CacheChunk& chunk, std::size_t) {
       CacheGroup& group = *chunk.group;
       const std::scoped_lock lock(group.lock);
       const std::uint64_t selected =
           select(chunk, (group.dirty | group.writing) & chunk.get_mask());
-      if ((selected & group.writing) != 0) must_wait = group.has_write_waiter = true;
+      if ((selected & group.writing) != 0) {
+        must_wait = group.has_write_waiter = true;
+        awaited_writers |= group.writers;
+      }
       const std::uint64_t claimed = selected & group.dirty;
       if (claimed == 0) return;
       group.dirty &= ~claimed;
       group.writing |= claimed;
+      if (writer_index) group.writers[*writer_index] = true;
       claims.emplace_back(&group, claimed);
       storage_.for_each_write(chunk, claimed,
                               [&](const LineWrite& write) { append_transfer(writes, write); });
@@ -197,7 +206,10 @@ void LinkCache::write_back(std::span<const Flush> flushes, Selector select) {
     }
     if (writes.empty()) {
       // A thread waits only while it has claimed nothing, so waits cannot form a cycle.
-      if (must_wait) write_completions_.wait(ticket, std::chrono::seconds(1));
+      writer.reset();
+      if (must_wait &&
+          !(std::exchange(has_waited, true) && try_wait_for_writer(awaited_writers, awaited_index)))
+        write_completions_.wait(ticket, kOwnerBoostDelay);
       continue;
     }
     link_.write_lines(writes);
@@ -205,10 +217,20 @@ void LinkCache::write_back(std::span<const Flush> flushes, Selector select) {
     for (const auto& [group, claimed] : claims) {
       const std::scoped_lock lock(group->lock);
       group->writing &= ~claimed;
+      if (writer_index) group->writers[*writer_index] = false;
       has_waiter |= std::exchange(group->has_write_waiter, false);
     }
     if (has_waiter) write_completions_.notify_all();
   }
+}
+
+// The writers take turns, since some may write only other lines of the same groups.
+bool LinkCache::try_wait_for_writer(const WriterSet& writers, std::size_t& previous_index) {
+  if (writers.none()) return false;
+  do {
+    previous_index = (previous_index + 1) % writers.size();
+  } while (!writers[previous_index]);
+  return writer_table_.try_wait_for_owner(previous_index);
 }
 
 void LinkCache::write_back_resident(std::span<const Flush> flushes) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "core/base/owner_table.h"
 #include "core/base/runtime.h"
 #include "core/base/thread_arena.h"
 #include "core/fabric/cache/cache_adversary.h"
@@ -35,6 +36,9 @@ class LinkCache {
   }
 
  private:
+  using WriterTable = OwnerTable<CacheGroup::kMaxWriterCount>;
+  using WriterSet = decltype(CacheGroup::writers);
+
   struct Flush {
     PoolRange range;
     bool should_invalidate = false;
@@ -72,6 +76,8 @@ class LinkCache {
   // being written. Without other writers of those lines, that takes one round trip.
   template <typename Selector>
   void write_back(std::span<const Flush> flushes, Selector select);
+  // Returns whether the caller has waited for one of `writers`, at its own real-time priority.
+  [[nodiscard]] bool try_wait_for_writer(const WriterSet& writers, std::size_t& previous_index);
   void write_back_resident(std::span<const Flush> flushes);
   void complete_flushes(std::span<const Flush> flushes);
   [[nodiscard]] bool try_store(const CacheChunk& chunk, const std::byte* source);
@@ -80,6 +86,7 @@ class LinkCache {
   MeteredLink& link_;
   CacheAdversary adversary_;
   EventCount write_completions_;
+  WriterTable writer_table_;
 
   // Never held across a Link call.
   Mutex pending_mutex_;

@@ -55,6 +55,9 @@ class Connection {
   // Releases the descriptor after `shut_down`.
   void close();
 
+  // The thread that uses it, by its index in its link's OwnerTable. The link's mutex guards it.
+  std::optional<std::size_t> owner_index;
+
  private:
   struct Transport;
 

@@ -58,33 +58,44 @@ TcpLink::~TcpLink() {
   }
 }
 
-Connection* TcpLink::acquire_connection() {
+Connection* TcpLink::acquire_connection(std::optional<std::size_t> owner_index) {
   std::unique_lock lock(mutex_);
   if (is_detached_.load()) return nullptr;
   Connection* connection = nullptr;
   if (!idle_connections_.empty()) {
     connection = idle_connections_.back();
     idle_connections_.pop_back();
+    connection->owner_index = owner_index;
   } else if (connections_.size() <
              (lease_connection_ == nullptr ? max_connection_count_ : kMinConnectionCount)) {
-    connection = add_connection(lock);
+    connection = add_connection(lock, owner_index);
   } else {
     // The caller may be in a read section, so the next admission opens the connection.
     needs_connection_.store(connections_.size() < max_connection_count_);
-    connection = wait_for_connection(lock);
+    connection = wait_for_connection(lock, owner_index);
   }
   if (connection != nullptr) connection->set_deadline(compute_deadline());
   return connection;
 }
 
 // It needs no timeout, because each round trip that it waits for has one.
-Connection* TcpLink::wait_for_connection(std::unique_lock<PriorityInheritingMutex>& lock) {
-  Waiter waiter;
+Connection* TcpLink::wait_for_connection(std::unique_lock<PriorityInheritingMutex>& lock,
+                                         std::optional<std::size_t> owner_index) {
+  Waiter waiter{.owner_index = owner_index};
   waiters_.push_back(waiter);
-  while (waiter.connection == nullptr && !is_detached_.load()) {
+  std::optional<std::uint64_t> seen_count;
+  for (std::size_t turn = 0; waiter.connection == nullptr && !is_detached_.load(); ++turn) {
     const std::uint32_t ticket = waiter.event.get_ticket();
+    std::optional<std::size_t> awaited_index;
+    if (std::exchange(seen_count, handover_count_) == handover_count_ &&
+        ThreadTable::can_boost_owner()) {
+      waiter.is_urgent = true;
+      for (std::size_t step = 0; step < connections_.size() && !awaited_index; ++step)
+        awaited_index = connections_[(turn + step) % connections_.size()]->owner_index;
+    }
     lock.unlock();
-    waiter.event.wait(ticket, 1h);
+    if (!awaited_index || !thread_table_.try_wait_for_owner(*awaited_index))
+      waiter.event.wait(ticket, kOwnerBoostDelay);
     lock.lock();
   }
   return waiter.connection;
@@ -116,8 +127,10 @@ void TcpLink::provide_connection(std::size_t required_count,
   if (Connection* const connection = add_connection(lock)) release_connection(connection);
 }
 
-Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& lock) {
+Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& lock,
+                                    std::optional<std::size_t> owner_index) {
   Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(dialer_));
+  connection.owner_index = owner_index;
   const bool is_optional =
       lease_connection_ != nullptr && connections_.size() > kMinConnectionCount;
   lock.unlock();
@@ -167,10 +180,15 @@ void TcpLink::reserve_lease_channel() {
 
 void TcpLink::release_connection(Connection* connection) {
   const std::scoped_lock lock(mutex_);
+  connection->owner_index.reset();
   if (waiters_.empty()) return idle_connections_.push_back(connection);
-  waiters_.front().connection = connection;
-  waiters_.front().event.notify_all();
-  waiters_.pop_front();
+  auto waiter = std::ranges::find_if(waiters_, &Waiter::is_urgent);
+  if (waiter == waiters_.end()) waiter = waiters_.begin();
+  ++handover_count_;
+  connection->owner_index = waiter->owner_index;
+  waiter->connection = connection;
+  waiter->event.notify_all();
+  waiters_.erase(waiter);
 }
 
 template <typename Codec>
@@ -187,7 +205,8 @@ bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries,
     // Before the unlock, because a failed connection must not be used again.
     has_succeeded ? record_lease_round_trip(start) : detach();
   } else {
-    Connection* const connection = acquire_connection();
+    const ThreadTable::Scope owner(thread_table_);
+    Connection* const connection = acquire_connection(owner.get_index());
     // Small exchanges of words show the delay that sections meet, in the run queue too.
     const bool is_timed = Codec::kType == FrameType::execute && entries.size() <= 4;
     const TimePoint start = is_timed ? get_system_runtime().get_time() : TimePoint{};

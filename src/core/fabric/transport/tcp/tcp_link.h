@@ -11,6 +11,7 @@
 #include <mutex>
 #include <vector>
 
+#include "core/base/owner_table.h"
 #include "core/fabric/link.h"
 #include "core/fabric/transport/tcp/connection.h"
 #include "core/fabric/transport/tcp/pacer.h"
@@ -62,7 +63,13 @@ class TcpLink final : public Link {
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override { return &is_detached_; }
 
  private:
+  // For the threads that use a connection, and those that wait for one.
+  using ThreadTable = OwnerTable<1024>;
+
   struct Waiter : boost::intrusive::list_base_hook<> {
+    std::optional<std::size_t> owner_index;
+    // It has real-time priority, and has seen no release for kOwnerBoostDelay.
+    bool is_urgent = false;
     Connection* connection = nullptr;
     EventCount event{get_system_runtime()};
   };
@@ -71,13 +78,16 @@ class TcpLink final : public Link {
   // The caller holds `lease_mutex_`.
   void record_lease_round_trip(TimePoint start);
   // Returns null if the link is or becomes detached.
-  [[nodiscard]] Connection* acquire_connection();
+  [[nodiscard]] Connection* acquire_connection(std::optional<std::size_t> owner_index = {});
   // Waits until `release_connection` hands one over, in order of arrival: a thread that was
-  // overtaken again and again inside a read section would get its node fenced.
-  [[nodiscard]] Connection* wait_for_connection(std::unique_lock<PriorityInheritingMutex>& lock);
+  // overtaken again and again inside a read section would get its node fenced. An urgent
+  // waiter precedes the others, which may be starved, and boosts the connections' owners in turn.
+  [[nodiscard]] Connection* wait_for_connection(std::unique_lock<PriorityInheritingMutex>& lock,
+                                                std::optional<std::size_t> owner_index);
   // Opens another connection, and unlocks `lock` first. Returns null on failure, and detaches the
   // link if only the lease connection remains.
-  [[nodiscard]] Connection* add_connection(std::unique_lock<PriorityInheritingMutex>& lock);
+  [[nodiscard]] Connection* add_connection(std::unique_lock<PriorityInheritingMutex>& lock,
+                                           std::optional<std::size_t> owner_index = {});
   // Adds one idle connection if the link has fewer than `required_count`. It may unlock `lock`.
   void provide_connection(std::size_t required_count,
                           std::unique_lock<PriorityInheritingMutex>& lock);
@@ -108,8 +118,10 @@ class TcpLink final : public Link {
   // `timeout_` after the latest answer on the lease connection. Until then the link is not silent.
   std::atomic<TimePoint> silence_deadline_;
 
+  ThreadTable thread_table_;
   PriorityInheritingMutex mutex_;
   boost::intrusive::list<Waiter> waiters_;
+  std::uint64_t handover_count_ = 0;
   std::vector<std::unique_ptr<Connection>> connections_;
   std::vector<Connection*> idle_connections_;
   std::size_t registered_thread_count_ = 0;
