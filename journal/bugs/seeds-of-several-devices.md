@@ -8,7 +8,7 @@ also contacts the root's tail, which on `file` would otherwise see no connection
 
 Detaching at the promotion was the alternative. It would fence a running node after a spurious close, where the chosen rule needs a second process with the same id.
 
-`max_silence` still applies if no device can attribute the close: the host lost power, or the process died within the round trip of its attach.
+`max_silence` still applies if no device can attribute the close: the host lost power, or the process died within the round trip of its attach. It is [now 1.5 s](silent-node-kept-its-id.md).
 **Test:** `RejoinTest`.
 
 ## A cut between devices counted against leases

@@ -8,6 +8,7 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/executor/exchange_chain.h"
+#include "core/fabric/max_silence.h"
 #include "core/layout/layout.h"
 
 namespace rackpool::tcp {
@@ -38,6 +39,8 @@ Result<std::unique_ptr<PoolService>> PoolService::open(const std::filesystem::pa
   PoolService& self = *service;
   // This throws if threads are exhausted, so it precedes the file's in-use mark.
   self.storage_checker_.start("pool-storage", ThreadPriority::normal, [&self] {
+    self.running_time_.advance();
+    self.running_duration_.store(self.running_time_.get_duration());
     return self.has_session_.load() ? self.session_->maintain_storage(*self.mapping_)
                                     : FileGrower::kPollInterval;
   });
@@ -82,7 +85,11 @@ Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_reco
   RACKPOOL_TRY(faults.check_attachable(node_id));
   const PortWord port = device.load_port(node_id);
   Holder& holder = holders_[to_integer(node_id)];
-  if ((port.state != PortState::attached || port.incarnation == predecessor ||
+  const Result<Layout> layout = Layout::parse(device.get_geometry());
+  const Duration silence =
+      running_duration_.load() - port_locks_[to_integer(node_id)].request_time.load();
+  const bool is_silent = layout && silence > compute_max_silence(layout->parameters.lease_duration);
+  if ((port.state != PortState::attached || port.incarnation == predecessor || is_silent ||
        has_peer_closed(holder.socket)) &&
       executor_.begin_revocation(port.incarnation)) {
     finish_revocation(port.incarnation);
@@ -94,13 +101,13 @@ Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_reco
     return tl::unexpected(std::move(status.error()));
   }
   holder = {incarnation, socket};
-  if (const Result<Layout> layout = Layout::parse(device.get_geometry());
-      layout &&
+  record_request(node_id);
+  if (layout &&
       faults.has_inherited_delay(node_id, predecessor, layout->parameters.node_capacity)) {
     std::ignore = faults.apply_fault(LinkFault::delay, {});
     executor_.set_faults(node_id, faults);
   }
-  // This frees the port of a silent machine after 10 s, even if no node is left to fence it.
+  // This detaches the port of a silent machine after 10 s, even if no node is left to fence it.
   constexpr int kKeepaliveIdleSeconds = 3;
   setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &kKeepaliveIdleSeconds,
              sizeof kKeepaliveIdleSeconds);
@@ -116,6 +123,7 @@ void PoolService::release(Incarnation incarnation) {
 
 void PoolService::execute(Incarnation issuer, std::span<WordOperation> operations) {
   const Device& device = get_device();
+  if (issuer != Incarnation::none) record_request(get_node_id(issuer));
   std::shared_lock shared(get_port_mutex(issuer), std::defer_lock);
   std::unique_lock exclusive(get_port_mutex(issuer), std::defer_lock);
   const bool may_change_permission =

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "core/base/running_time.h"
 #include "core/base/worker.h"
 #include "core/fabric/executor/direct_memory.h"
 #include "core/fabric/pool_file/pool_mapping.h"
@@ -31,8 +32,9 @@ class PoolService {
   // Fails with `corrupt` if the memory was lost, or if `pool_id` is neither 0 nor this pool's.
   [[nodiscard]] Status check_pool(std::uint64_t pool_id) const;
 
-  // The port is free again once the peer closes `socket`, even before its event loop notices. The
-  // descriptor must stay open until `release`, which detaches the incarnation.
+  // The port is free again once the peer closes `socket`, even before its event loop notices, or
+  // has been silent for `compute_max_silence`. The descriptor must stay open until `release`, which
+  // detaches the incarnation.
   [[nodiscard]] Result<Incarnation> attach(NodeId node_id, std::uint64_t first_record_word,
                                            Incarnation predecessor, int socket = -1);
   void release(Incarnation incarnation);
@@ -56,6 +58,8 @@ class PoolService {
     // after changing a port or a permission has waited for every operation that saw the old state.
     // Reads into a buffer need no lock, because they repeat the attachment check afterwards.
     std::shared_mutex mutex;
+    // The value of `running_duration_` at the port's latest attach or word operation.
+    std::atomic<Duration> request_time{};
   };
 
   struct Holder {
@@ -67,6 +71,10 @@ class PoolService {
 
   [[nodiscard]] std::shared_mutex& get_port_mutex(Incarnation incarnation) {
     return port_locks_[to_integer(get_node_id(incarnation))].mutex;
+  }
+  void record_request(NodeId node_id) {
+    port_locks_[to_integer(node_id)].request_time.store(running_duration_.load(),
+                                                        std::memory_order_relaxed);
   }
   void finish_revocation(Incarnation victim);
 
@@ -81,6 +89,9 @@ class PoolService {
   std::mutex attach_mutex_;
   // Guarded by `attach_mutex_`.
   std::vector<Holder> holders_;
+  // Only `storage_checker_` uses the first, and publishes its duration in the second.
+  RunningTime running_time_{get_system_runtime()};
+  std::atomic<Duration> running_duration_{};
   Worker storage_checker_{get_system_runtime()};
 };
 

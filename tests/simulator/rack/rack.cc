@@ -104,7 +104,7 @@ void Rack::run_node(NodeProcess& process) {
         })) {
       const Duration now = world_.deadlines.get_serving_time();
       const ChainMember head = world_.devices->get_map().get_chain(kRootShard).head;
-      if (std::exchange(root_head, head) != head) silence_end_time = now + 2 * lease + lease / 8;
+      if (std::exchange(root_head, head) != head) silence_end_time = now + lease;
       max_conflict_time = std::max(max_conflict_time, std::min(now + lease, silence_end_time));
     }
     const bool may_conflict =

@@ -1,10 +1,9 @@
 // Random seeds allow a lone node's join to conflict for `AttachRequest::max_silence`, because the
-// close of its predecessor's connection can be lost. Here a member of the root receives that close.
+// close of its predecessor's connection can be lost. In `expect_rejoin`, the root receives it.
 #include <gtest/gtest.h>
 
 #include "simulator/campaign.h"
-#include "simulator/rack/rack.h"
-#include "simulator/run.h"
+#include "simulator/tests/scripted_rack.h"
 
 namespace rackpool::simulation {
 namespace {
@@ -77,6 +76,26 @@ TEST(RejoinTest, OnlyNodeRejoinsIfTheRootsHeadFailsBeforeItReplicatesTheDetachme
     world.devices->set_cut(get_root_head(world), {.blocks_output = true, .affects_devices = true});
     rack.crash_node(kNode);
   });
+}
+
+// A silent crash closes no connection, like a power failure of the node's host.
+TEST(RejoinTest, OnlyNodeRejoinsWithinALeaseAfterASilentCrash) {
+  const auto measure_rejoin = [&](bool is_silent) {
+    Configuration configuration = make_configuration(1, 64, 1024);
+    configuration.device_count = 4;
+    Duration duration{};
+    run_rack(configuration, [&](World& world, Rack& rack) {
+      rack.get_process(kNode).process.is_crashed = true;
+      if (!is_silent) rack.crash_node(kNode);
+      const Duration start_time = world.scheduler.get_time();
+      rack.start_node(kNode);
+      wait_for_join(world, rack, kNode);
+      duration = world.scheduler.get_time() - start_time;
+    });
+    return duration / 1ms;
+  };
+  EXPECT_LE(measure_rejoin(/*is_silent=*/false), 2000);
+  EXPECT_LE(measure_rejoin(/*is_silent=*/true), 2000);
 }
 
 }  // namespace

@@ -2,8 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/campaign.h"
-#include "simulator/rack/rack.h"
-#include "simulator/run.h"
+#include "simulator/tests/scripted_rack.h"
 
 namespace rackpool::simulation {
 namespace {
@@ -69,6 +68,25 @@ TEST(SlowFailoverTest, CutBetweenDevicesFencesNoNodeWhoseCommitWaits) {
   };
   for (const FailedCase& failure : run_campaign({.case_count = 8}, run_seed).failures)
     ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
+}
+
+// The node's agent waits for the failed device, and sends the root only polls for the map.
+TEST(SlowFailoverTest, AttachWithTheSameIdDoesNotRevokeAWaitingNode) {
+  Configuration configuration = make_configuration(1, 64, 1024);
+  configuration.device_count = kDeviceCount;
+  configuration.devices.detection_time = 1950ms;
+  run_rack(configuration, [](World& world, Rack& rack) {
+    world.wait_until([&] { return world.devices->is_settled(); }, "scenario",
+                     [] { return "the pool does not become redundant"; });
+    rack.run_on_node(NodeId{0}, [&](Node&) {
+      const std::shared_ptr<Fabric> fabric = world.pool.open_fabric();
+      world.devices->kill_device(choose_device_without_root(world.devices->get_map()),
+                                 /*is_silent=*/true);
+      world.scheduler.sleep_for(1800ms);
+      EXPECT_TRUE(has_error(fabric->attach({.node_id = NodeId{0}, .link_timeout = 2s}),
+                            ErrorCode::conflict));
+    });
+  });
 }
 
 }  // namespace

@@ -96,9 +96,9 @@ std::optional<std::size_t> Replica::execute_in_stream(const Request& request,
   }
   if (shard_ == kRootShard && header.type == RequestType::attach &&
       state_.get_record().has_items()) {
-    request_ticks_[request.get_entry<AttachRequest>(0).node_id] = tick_count_;
+    record_request(NodeId(request.get_entry<AttachRequest>(0).node_id));
   } else if (shard_ == kRootShard && header.issuer != Incarnation::none) {
-    request_ticks_[to_integer(get_node_id(header.issuer))] = tick_count_;
+    record_request(get_node_id(header.issuer));
   }
   if (!finish_record()) return write_status(buffer, ResponseStatus::wrong_term);
   if (!stream_ || RACKPOOL_MUTANT(respond_before_tail)) {

@@ -33,6 +33,10 @@ class Replica {
 
   // Does nothing unless it is a head.
   void detach_all_ports() noexcept;
+  // For the root. It ends the node's silence; see AttachRequest::max_silence.
+  void record_request(NodeId node_id) {
+    request_ticks_[to_integer(node_id)].store(tick_count_.load(), std::memory_order_relaxed);
+  }
   [[nodiscard]] bool has_revoked(Incarnation incarnation) const {
     return state_.has_revoked(incarnation);
   }
@@ -102,9 +106,10 @@ class Replica {
   CopyWindow copy_window_;
   bool has_unsent_copy_parts_ = false;
 
-  // For the root's head: by node id, the value of `tick_count_` at its latest request.
-  std::vector<std::uint64_t> request_ticks_;
-  std::uint64_t tick_count_ = 0;
+  // For the root's head: by node id, the value of `tick_count_` at its latest request. A poll for
+  // the map counts too, and does not take `mutex_`.
+  std::vector<std::atomic<std::uint64_t>> request_ticks_;
+  std::atomic<std::uint64_t> tick_count_{0};
 };
 
 }  // namespace rackpool::shard

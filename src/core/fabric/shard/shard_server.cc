@@ -68,6 +68,11 @@ class ShardServer::Implementation {
     for_each_replica(
         [&](ShardId, const Replica& replica) { is_revoked |= replica.has_revoked(header.issuer); });
     if (is_revoked) return make_response(ResponseStatus::detached);
+    // While a node waits for the failover of another shard, it sends the root nothing else.
+    if (const std::shared_ptr<Replica> root = find_replica(kRootShard);
+        root && header.issuer != Incarnation::none) {
+      root->record_request(get_node_id(header.issuer));
+    }
     const std::shared_ptr<const ShardMap> map = get_map();
     return make_response(ResponseStatus::success,
                          map->version > header.term ? map->encode() : std::vector<std::byte>());

@@ -2,6 +2,7 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/link_faults.h"
+#include "core/fabric/max_silence.h"
 
 namespace rackpool::shard {
 namespace {
@@ -83,7 +84,7 @@ Status ShardedLink::attach(const AttachOptions& options, std::uint64_t first_rec
   const Duration timeout =
       options.link_timeout > Duration::zero() ? options.link_timeout : Duration::max();
   const AttachRequest entry{to_integer(options.node_id), first_record_word, options.predecessor,
-                            runtime_.get_random() | 1, 2 * std::min(timeout, Duration::max() / 2)};
+                            runtime_.get_random() | 1, compute_max_silence(timeout)};
   client_.set_node_count(options.node_count);
   AttachResponse response;
   do {
