@@ -7,10 +7,11 @@ import subprocess
 
 import pytest
 
-from device_fixtures import run_clients
+from device_fixtures import needs_library, run_clients
 from rack_application import Application
 from rack_driver import BUILD_DIRECTORY, EXIT_FULL, EXIT_USAGE, needs_root, wait_until
 from test_full_file_system import mount_small_file_system  # noqa: F401
+from test_large_pool_waits import join_application
 from test_migration import extract_pool_file  # noqa: F401
 
 MIB = 1 << 20
@@ -221,3 +222,30 @@ def test_successor_of_a_killed_pool_process_completes_the_growth(make_rack, tmp_
     wait_until(lambda: rack.run_command("get", "k0", check=False).returncode == 0)
     put_values(rack, range(5, 60))
     expect_values(rack, 60)
+
+
+@needs_root
+@needs_library
+def test_resize_fences_no_node_with_an_address_space_limit(make_rack):
+    rack = make_rack(1, "64MiB", None)
+    with join_application(rack, address_space_bytes=4 << 30) as application:
+        assert application.call("put", "key", "before") == "ok"
+        rack.run_command("resize", pool_size="128MiB")
+        assert application.call("put", "key", "after") == "ok"
+
+
+@needs_root
+@needs_library
+@pytest.mark.parametrize("transport", ["file", "native"])
+def test_node_with_an_address_space_limit_reads_the_added_segments(make_rack, transport):
+    rack = start_rack(make_rack, transport, nodes=1, pool_size="16MiB", renew_deadline="10s")
+    with join_application(rack, address_space_bytes=1 << 30) as application:
+        value_count = put_until_full(rack)
+        for pool_size in ["32MiB", "48MiB"]:
+            rack.run_command("resize", pool_size=pool_size)
+            put_values(rack, range(value_count, value_count + 8))
+            value_count += 8
+            rack.put_value(pool_size, b"value")
+            assert application.call("get", pool_size) == "value"
+            assert application.call("put", "key", pool_size) == "ok"
+            assert rack.get_value("key") == pool_size.encode()

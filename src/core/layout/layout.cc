@@ -277,12 +277,13 @@ void Layout::adopt_size_word(SizeWord kind, std::uint64_t word) const {
   if (kind == SizeWord::node_count) {
     known_node_count.raise_to(decode_node_count(word).value_or(0));
   } else if (const std::optional<std::uint32_t> count = decode_segment_count(geometry, word)) {
-    // Such a node maps the grown pool when it rejoins.
-    if (*count > geometry.segment_count && size_port != nullptr &&
-        PoolMapping::is_any_mapping_limited()) {
+    const PoolOffset end = get_segment_offset(SegmentId{*count});
+    // If the addresses after a mapping are taken, the node maps the grown pool when it rejoins.
+    if (end > get_data_end() && size_port != nullptr &&
+        !PoolMapping::try_grow_mappings(geometry.with_segment_count(*count))) {
       return size_port->detach();
     }
-    known_data_end.raise_to(to_integer(get_segment_offset(SegmentId{*count})));
+    known_data_end.raise_to(to_integer(end));
   }
 }
 

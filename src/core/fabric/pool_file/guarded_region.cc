@@ -10,6 +10,8 @@
 #include <thread>
 
 #include "core/base/errors.h"
+#include "core/base/runtime.h"
+#include "core/fabric/geometry.h"
 
 namespace rackpool {
 
@@ -58,9 +60,9 @@ struct MappingRegistry {
       if (entry.mapping.load() == nullptr) continue;
       entry.handler_count.fetch_add(1);
       if (GuardedRegion* mapping = entry.mapping.load();
-          mapping != nullptr && address >= mapping->memory_.data() &&
-          address < mapping->memory_.data() + mapping->memory_.size()) {
-        mapping->map_zero_pages((address - mapping->memory_.data()) / mapping->part_bytes_);
+          mapping != nullptr && address >= mapping->address_ &&
+          address < mapping->address_ + mapping->get_size()) {
+        mapping->map_zero_pages((address - mapping->address_) / mapping->part_bytes_.load());
         has_match = true;
       }
       entry.handler_count.fetch_sub(1);
@@ -137,17 +139,31 @@ void* map_shared_file(void* address, std::size_t size, int descriptor, int prote
 
 Result<std::unique_ptr<GuardedRegion>> GuardedRegion::reserve(std::uint64_t part_bytes,
                                                               std::size_t part_count) {
+  return reserve_near(nullptr, part_bytes, part_count);
+}
+
+// Linux on x86-64 places a program and its other mappings above 85 TiB, or below 1 TiB. It ignores
+// a hint whose range is not free.
+Result<std::unique_ptr<GuardedRegion>> GuardedRegion::reserve_growable(std::uint64_t size) {
+  constexpr std::uint64_t kMinAddress = std::uint64_t{1} << 40;
+  constexpr std::uint64_t kAddressRangeBytes = std::uint64_t{64} << 40;
+  const std::uint64_t hint = kMinAddress + get_system_runtime().get_random() % kAddressRangeBytes;
+  return reserve_near(std::bit_cast<void*>(round_up(hint, kHugePageBytes)), size, 1);
+}
+
+Result<std::unique_ptr<GuardedRegion>> GuardedRegion::reserve_near(void* hint,
+                                                                   std::uint64_t part_bytes,
+                                                                   std::size_t part_count) {
   const std::uint64_t size = part_bytes * part_count;
-  auto* const reserved =
-      static_cast<std::byte*>(mmap(nullptr, size + kHugePageBytes, PROT_NONE,
-                                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  auto* const reserved = static_cast<std::byte*>(mmap(
+      hint, size + kHugePageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
   if (reserved == MAP_FAILED)
     return make_system_error(concatenate("cannot map the pool's ", size, " bytes"));
   const std::uint64_t skipped_bytes = -reinterpret_cast<std::uintptr_t>(reserved) % kHugePageBytes;
   std::byte* const address = reserved + skipped_bytes;
   if (skipped_bytes != 0) munmap(reserved, skipped_bytes);
   munmap(address + size, kHugePageBytes - skipped_bytes);
-  std::unique_ptr<GuardedRegion> region(new GuardedRegion({address, size}, part_bytes));
+  std::unique_ptr<GuardedRegion> region(new GuardedRegion(address, part_bytes, part_count));
   if (MappingRegistry::add(region.get())) return region;
   return make_error(
       ErrorCode::full,
@@ -158,7 +174,20 @@ GuardedRegion::~GuardedRegion() {
   if (!is_in_this_process()) return;
   MappingRegistry::remove(this);
   const MappingChangeScope change_scope;
-  munmap(memory_.data(), memory_.size());
+  munmap(address_, get_size());
+}
+
+// If `map_zero_pages` overlaps it, the new range may keep the file. SIGBUS then replaces that too.
+bool GuardedRegion::try_grow(std::uint64_t size, std::uint64_t page_bytes) {
+  const std::uint64_t old_size = part_bytes_.load();
+  if (size <= old_size) return true;
+  const MappingChangeScope change_scope;
+  if (mremap(address_ + old_size - page_bytes, page_bytes, page_bytes + size - old_size, 0) ==
+      MAP_FAILED) {
+    return false;
+  }
+  part_bytes_.store(size);
+  return true;
 }
 
 void GuardedRegion::register_thread() {

@@ -4,6 +4,7 @@
 // because its file was truncated or its disk has failed.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "core/base/priority_boost.h"
@@ -28,14 +29,20 @@ class GuardedRegion {
   // part is accessible yet.
   [[nodiscard]] static Result<std::unique_ptr<GuardedRegion>> reserve(std::uint64_t part_bytes,
                                                                       std::size_t part_count = 1);
+  // Reserves one part, far from other mappings, so that `try_grow` finds free addresses.
+  [[nodiscard]] static Result<std::unique_ptr<GuardedRegion>> reserve_growable(std::uint64_t size);
 
   GuardedRegion(const GuardedRegion&) = delete;
   GuardedRegion& operator=(const GuardedRegion&) = delete;
   ~GuardedRegion();
 
   [[nodiscard]] MutableBytes get_part(std::size_t index) const {
-    return memory_.subspan(index * part_bytes_, part_bytes_);
+    const std::uint64_t part_bytes = part_bytes_.load();
+    return {address_ + index * part_bytes, part_bytes};
   }
+  // Extends the mapping at the end of the only part, in place. `page_bytes` is that mapping's page
+  // size, and divides `size`. Calls must not overlap.
+  [[nodiscard]] bool try_grow(std::uint64_t size, std::uint64_t page_bytes);
   // False in a child process of the one that created the region.
   [[nodiscard]] bool is_in_this_process() const { return !origin_.is_inherited(); }
 
@@ -51,11 +58,17 @@ class GuardedRegion {
 
  private:
   friend struct MappingRegistry;
-  GuardedRegion(MutableBytes memory, std::uint64_t part_bytes)
-      : memory_(memory), part_bytes_(part_bytes) {}
+  GuardedRegion(std::byte* address, std::uint64_t part_bytes, std::size_t part_count)
+      : address_(address), part_bytes_(part_bytes), part_count_(part_count) {}
 
-  MutableBytes memory_;
-  std::uint64_t part_bytes_;
+  [[nodiscard]] static Result<std::unique_ptr<GuardedRegion>> reserve_near(void* hint,
+                                                                           std::uint64_t part_bytes,
+                                                                           std::size_t part_count);
+  [[nodiscard]] std::uint64_t get_size() const { return part_count_ * part_bytes_.load(); }
+
+  std::byte* address_;
+  std::atomic<std::uint64_t> part_bytes_;
+  std::size_t part_count_;
   ProcessOrigin origin_;
 };
 

@@ -11,7 +11,19 @@ namespace rackpool {
 
 namespace {
 
-constinit std::atomic<bool> has_limited_mapping{false};
+// The mappings that have no room for a growth, including inherited ones. It is never destroyed,
+// because a node's threads run during `exit`.
+constinit std::atomic<std::vector<const PoolMapping*>*> limited_mappings{nullptr};
+constinit PriorityInheritingMutex limited_mappings_mutex;
+
+template <typename Visitor>
+auto access_limited_mappings(Visitor visit) {
+  const ForkExclusionScope fork_exclusion;
+  const std::scoped_lock lock(limited_mappings_mutex);
+  if (limited_mappings.load() == nullptr)
+    limited_mappings.store(new std::vector<const PoolMapping*>);
+  return visit(*limited_mappings.load());
+}
 
 // A fault inside a read section waits for its huge page's lock, which a preempted thread of another
 // node may hold for longer than a lease. So existing huge pages are mapped at once, up to about
@@ -43,20 +55,50 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
       PoolFileLayout(geometry.with_segment_count(geometry.get_segment_capacity())).file_bytes;
   // The program needs most of a limited address space for itself.
   constexpr std::uint64_t kMinLimitRatio = 8;
-  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0 && size > limit.rlim_cur / kMinLimitRatio) {
-    size = PoolFileLayout(geometry).file_bytes;
-    has_limited_mapping.store(true);
-  }
-  RACKPOOL_ASSIGN(region, GuardedRegion::reserve(round_up(size, file.get_page_bytes())));
+  rlimit limit{};
+  const bool is_limited =
+      getrlimit(RLIMIT_AS, &limit) == 0 && size > limit.rlim_cur / kMinLimitRatio;
+  if (is_limited) size = PoolFileLayout(geometry).file_bytes;
+  const std::uint64_t region_bytes = round_up(size, file.get_page_bytes());
+  RACKPOOL_ASSIGN(region, is_limited ? GuardedRegion::reserve_growable(region_bytes)
+                                     : GuardedRegion::reserve(region_bytes));
   const MutableBytes memory = region->get_part(0).first(size);
   if (!GuardedRegion::map_file(memory, file.get_descriptor(),
                                access == Access::read_write ? PROT_READ | PROT_WRITE : PROT_READ)) {
     return make_system_error(concatenate("cannot map the pool's ", size, " bytes"));
   }
-  return std::unique_ptr<PoolMapping>(new PoolMapping(std::move(region), memory, file));
+  std::unique_ptr<PoolMapping> mapping(new PoolMapping(std::move(region), memory, file));
+  if (is_limited) {
+    access_limited_mappings([&](auto& mappings) {
+      mappings.push_back(mapping.get());
+      mapping->is_limited_ = true;
+    });
+  }
+  return mapping;
 }
 
-bool PoolMapping::is_any_mapping_limited() { return has_limited_mapping.load(); }
+PoolMapping::~PoolMapping() {
+  if (is_limited_) access_limited_mappings([this](auto& mappings) { std::erase(mappings, this); });
+}
+
+bool PoolMapping::try_grow_mappings(const Geometry& geometry) {
+  const auto try_grow_mapping = [&](const PoolMapping* mapping) {
+    return mapping->device_.get_geometry().pool_id != geometry.pool_id ||
+           !mapping->is_in_this_process() || mapping->try_grow(PoolFileLayout(geometry).file_bytes);
+  };
+  return limited_mappings.load() == nullptr || access_limited_mappings([&](const auto& mappings) {
+           return std::ranges::all_of(mappings, try_grow_mapping);
+         });
+}
+
+bool PoolMapping::try_grow(std::uint64_t file_bytes) const {
+  if (file_bytes <= get_mapped_bytes()) return true;
+  const std::scoped_lock lock(growth_mutex_);
+  if (!is_limited_ || !region_->try_grow(round_up(file_bytes, page_bytes_), page_bytes_))
+    return false;
+  grown_bytes_.raise_to(file_bytes);
+  return true;
+}
 
 PortLine PoolMapping::load_port_line(NodeId node_id) const {
   PortLine line{};
@@ -78,7 +120,7 @@ bool PoolMapping::is_intact() const {
   // After a growth, the previous trailer is part of a segment.
   while (has_pool_id(0)) {
     const std::uint64_t position = trailer_position_.get_value();
-    if (position >= memory_.size()) return false;
+    if (!try_grow(position + kHeaderPageBytes)) return false;
     const bool has_trailer = has_pool_id(position);
     if (std::atomic_ref(get_header(0).grown_segment_count_word).load() == 0) return has_trailer;
     trailer_position_.raise_to(PoolFileLayout(load_geometry()).trailer);

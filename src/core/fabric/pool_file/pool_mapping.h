@@ -1,11 +1,13 @@
 // A shared mapping of the pool file that can be replaced with anonymous zero pages.
 //
 // SIGBUS does that too. A replaced mapping reads as an unused port, so its owner finds itself
-// detached. It has room for the largest size that the file can grow to.
+// detached. It has room for the largest size that the file can grow to. Under an address-space
+// limit, it has the file's size instead, and grows in place.
 #pragma once
 
 #include <memory>
 
+#include "core/base/runtime.h"
 #include "core/fabric/device.h"
 #include "core/fabric/link_faults.h"
 #include "core/fabric/pool_file/guarded_region.h"
@@ -24,10 +26,15 @@ class PoolMapping {
   [[nodiscard]] static Result<std::unique_ptr<PoolMapping>> create(const PoolFile& file,
                                                                    Access access);
 
-  // Whether an address-space limit has left some mapping of this process no room to grow.
-  [[nodiscard]] static bool is_any_mapping_limited();
+  PoolMapping(const PoolMapping&) = delete;
+  ~PoolMapping();
 
-  [[nodiscard]] std::uint64_t get_mapped_bytes() const { return memory_.size(); }
+  // Returns whether all of this process's mappings of the pool now cover `geometry`.
+  [[nodiscard]] static bool try_grow_mappings(const Geometry& geometry);
+
+  [[nodiscard]] std::uint64_t get_mapped_bytes() const {
+    return std::max(memory_.size(), grown_bytes_.get_value());
+  }
   // The address of the file's first byte.
   [[nodiscard]] std::byte* get_file_memory() const { return memory_.data(); }
   [[nodiscard]] const Device& get_device() const { return device_; }
@@ -57,12 +64,17 @@ class PoolMapping {
  private:
   PoolMapping(std::unique_ptr<GuardedRegion> region, MutableBytes memory, const PoolFile& file);
 
+  [[nodiscard]] bool try_grow(std::uint64_t file_bytes) const;
   [[nodiscard]] PoolHeader& get_header(std::uint64_t position) const {
     return *reinterpret_cast<PoolHeader*>(memory_.data() + position);
   }
 
   std::unique_ptr<GuardedRegion> region_;
+  // As of the creation.
   MutableBytes memory_;
+  bool is_limited_ = false;
+  mutable Mutex growth_mutex_;
+  MonotonicCount grown_bytes_;
   std::uint64_t page_bytes_;
   std::uint64_t populated_bytes_;
   PoolFileLayout layout_;
