@@ -105,7 +105,8 @@ TEST_P(WritableMappingsTest, NoOtherIncarnationCanStoreIntoARequestArea) {
 }
 
 // The stored word is random or one that the same address has held, so old requests are replayed.
-TEST_P(WritableMappingsTest, StrayStoresNeitherForgeNorRepeatNorChangeARequest) {
+// Such stores may also come from a neighbour or a revoked predecessor, so they detach no port.
+TEST_P(WritableMappingsTest, StrayStoresNeitherForgeNorRepeatNorChangeNorLoseARequest) {
   const std::unique_ptr<Port> inspection = open_inspection_port(*fabric_, runtime_);
   const PoolOffset segment = geometry_.get_segment_offset(SegmentId{0});
   std::mt19937_64 generator(1);
@@ -115,11 +116,12 @@ TEST_P(WritableMappingsTest, StrayStoresNeitherForgeNorRepeatNorChangeARequest) 
     const auto previous =
         Permission::decode(port.load_word(geometry_.get_permission_offset(SegmentId{0})));
     ASSERT_TRUE(port.change_permission(0, previous, {port.get_incarnation(), true}));
+    std::atomic<int> stray_round_count = 0;
     std::jthread stray_thread(
         [&, areas = list_shared_writable_areas()](const std::stop_token& stop_token) {
           [[maybe_unused]] const IgnoredRaceScope ignored_races;
           std::vector<std::uint64_t> earlier_words;
-          while (!stop_token.stop_requested()) {
+          for (; !stop_token.stop_requested(); ++stray_round_count) {
             const std::span area = areas[generator() % areas.size()];
             earlier_words.assign(area.begin(), area.end());
             std::this_thread::sleep_for(10us);
@@ -130,18 +132,17 @@ TEST_P(WritableMappingsTest, StrayStoresNeitherForgeNorRepeatNorChangeARequest) 
           }
         });
     const auto make_lines = [](std::uint64_t count) { return make_pattern(count, 1024); };
-    for (std::uint64_t result = 0; result != kAllOnes;) {
+    for (int request_count = 0; request_count < 5 || stray_round_count < 200; ++request_count) {
       port.write_through(segment + confirmed_count % 2 * 1024, make_lines(confirmed_count));
-      result = port.fetch_add(control_, 1);
-      ASSERT_TRUE(result == kAllOnes || result == confirmed_count++);
+      const std::uint64_t result = port.fetch_add(control_, 1);
+      ASSERT_EQ(result, confirmed_count++);
       std::vector<std::byte> lines(1024);
       inspection->load_batch({{CachedLoad{segment + result % 2 * 1024, lines, true}}});
-      ASSERT_TRUE(result == kAllOnes || lines == make_lines(result));
+      ASSERT_TRUE(lines == make_lines(result));
     }
     stray_thread = {};
-    EXPECT_FALSE(port.is_attached());
-    // The last one has an unknown outcome.
-    ASSERT_LE(inspection->load_word(control_) - confirmed_count, 1U);
+    EXPECT_TRUE(port.is_attached());
+    ASSERT_EQ(inspection->load_word(control_), confirmed_count);
   }
   std::vector<std::uint64_t> words(geometry_.control_bytes / kWordBytes - 1);
   inspection->load_words(control_ + kWordBytes, words);

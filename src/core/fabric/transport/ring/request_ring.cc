@@ -73,7 +73,8 @@ void RequestRing::write_batch(Request& request, std::size_t& first_write_positio
     const std::optional<WordOperation> command = write_payload(
         {write.offset + first_write_position, write.bytes.subspan(first_write_position)});
     if (!command) break;
-    add_command(count++, *command, /*is_ordered=*/false, nullptr);
+    add_command(count++, *command, /*is_ordered=*/false, nullptr,
+                &write.bytes[first_write_position]);
     first_write_position += std::bit_cast<PayloadRange>(command->operand).size;
   }
   if (request.writes.size() == 1 && first_write_position == request.writes.front().bytes.size())
@@ -92,12 +93,14 @@ void RequestRing::write_batch(Request& request, std::size_t& first_write_positio
 
   const std::size_t line_count = round_up(count, kCommandsPerLine) / kCommandsPerLine;
   for (std::size_t index = 0; index < line_count; ++index) {
-    RequestLine& line = batch_lines_[index];
+    RequestLine& line = get_pending_line(submitted_count_ + index).line;
     line.commands[0].following_line_count = line_count - 1 - index;
     line.checksum = line.compute_checksum(batch_checksums_[index]);
   }
-  for (std::size_t index = 0; index < line_count; ++index)
-    store_line(options_.model, get_request_line(submitted_count_++), batch_lines_[index]);
+  for (std::size_t index = 0; index < line_count; ++index) {
+    const std::uint64_t sequence = submitted_count_++;
+    store_line(options_.model, get_request_line(sequence), get_pending_line(sequence).line);
+  }
   // Requests that stayed in this thread's buffers would hold back those of the next thread.
   if (line_count != 0) options_.model.fence_stores();
 }
@@ -110,37 +113,42 @@ std::optional<WordOperation> RequestRing::write_payload(const LineWrite& write) 
       std::min({write.bytes.size(), free_bytes, kPayloadRingBytes - position, kMaxWriteBytes}));
   if (lines.empty()) return std::nullopt;
   const std::uint64_t hash = hash_bytes(lines);
-  if (options_.model.is_coherent() && lines.size() > kMaxCachedPayloadBytes) {
-    native::stream_lines(payload_ring_ + position, lines);
-    native::fence_stores();
-  } else {
-    options_.model.store_lines(payload_ring_ + position, lines);
-  }
+  store_payload(position, lines);
   submitted_bytes_ += lines.size();
   const PayloadRange range{static_cast<std::uint32_t>(position),
                            static_cast<std::uint32_t>(lines.size())};
   return WordOperation{kWriteKind, write.offset, std::bit_cast<std::uint64_t>(range), hash};
 }
 
+void RequestRing::store_payload(std::uint64_t position, Bytes lines) {
+  if (options_.model.is_coherent() && lines.size() > kMaxCachedPayloadBytes) {
+    native::stream_lines(payload_ring_ + position, lines);
+    native::fence_stores();
+  } else {
+    options_.model.store_lines(payload_ring_ + position, lines);
+  }
+}
+
 void RequestRing::add_command(std::size_t index, const WordOperation& operation, bool is_ordered,
-                              std::uint64_t* result) {
+                              std::uint64_t* result, const std::byte* payload) {
   const std::size_t line_index = index / kCommandsPerLine;
   const std::size_t position = index % kCommandsPerLine;
   const std::uint64_t sequence = submitted_count_ + line_index;
-  PendingLine& pending = pending_[sequence & (line_count_ - 1)];
+  PendingLine& pending = get_pending_line(sequence);
   if (position == 0) {
-    batch_lines_[line_index] = {RequestLine::make_tag(options_.incarnation, sequence), {}, 0};
-    batch_checksums_[line_index] = {};
     pending = {};
+    pending.line.tag = RequestLine::make_tag(options_.incarnation, sequence);
+    batch_checksums_[line_index] = {};
   }
-  batch_lines_[line_index].commands[position] = {.offset = to_integer(operation.offset),
-                                                 .kind = to_integer(operation.kind),
-                                                 .is_present = 1,
-                                                 .is_ordered = is_ordered ? 1U : 0U,
-                                                 .following_line_count = 0,
-                                                 .operand = operation.operand,
-                                                 .expected = operation.expected};
+  pending.line.commands[position] = {.offset = to_integer(operation.offset),
+                                     .kind = to_integer(operation.kind),
+                                     .is_present = 1,
+                                     .is_ordered = is_ordered ? 1U : 0U,
+                                     .following_line_count = 0,
+                                     .operand = operation.operand,
+                                     .expected = operation.expected};
   batch_checksums_[line_index][position] = operation.checksum;
+  pending.payloads[position] = payload;
   pending.results[position] = result;
   pending.payload_end = submitted_bytes_;
 }
@@ -167,7 +175,7 @@ bool RequestRing::poll_completion(Ticket ticket) {
   for (std::uint64_t sequence = collected_count_.load(); sequence < end;) {
     const std::optional<Response> response = load_response(sequence);
     if (!response || is_closed_) return false;
-    const PendingLine& pending = pending_[sequence & (line_count_ - 1)];
+    const PendingLine& pending = get_pending_line(sequence);
     for (std::size_t index = 0; index < kCommandsPerLine; ++index) {
       if (pending.results[index] != nullptr) *pending.results[index] = response->results[index];
     }
@@ -215,7 +223,7 @@ bool RequestRing::sleep_until_completion(Ticket ticket) {
     if (options_.timeout > Duration::zero() && elapsed >= options_.timeout) return false;
     if (elapsed >= late_time) {
       late_time = elapsed + kLateResponseInterval;
-      if (!are_requests_intact()) return false;
+      if (!repeat_requests()) return false;
       if (options_.model.is_coherent() && !doorbells_.announce_request(id_))
         doorbells_.wake_executor();
       options_.on_late_response();
@@ -230,19 +238,27 @@ bool RequestRing::sleep_until_completion(Ticket ticket) {
   return true;
 }
 
-bool RequestRing::are_requests_intact() {
+// Another host's store may not show in this host's cache, so the ring is not compared first.
+bool RequestRing::repeat_requests() {
   const std::scoped_lock lock(mutex_);
   if (is_closed_) return false;
+  [[maybe_unused]] const IgnoredRaceScope ignored_races;
   for (std::uint64_t sequence = collected_count_.load(); sequence < submitted_count_; ++sequence) {
-    const auto line = load_cached_line<RequestLine>(get_request_line(sequence));
-    if (!line.is_valid(RequestLine::make_tag(options_.incarnation, sequence))) return false;
-    for (const Command& command : line.commands) {
-      if (command.get_operation().kind != kWriteKind) continue;
+    const PendingLine& pending = get_pending_line(sequence);
+    if (!pending.line.is_valid(RequestLine::make_tag(options_.incarnation, sequence))) return false;
+    for (std::size_t index = 0; index < kCommandsPerLine; ++index) {
+      const Command& command = pending.line.commands[index];
+      if (command.kind != to_integer(kWriteKind)) continue;
       const auto [position, size] = std::bit_cast<PayloadRange>(command.operand);
-      [[maybe_unused]] const IgnoredRaceScope ignored_races;
-      if (hash_bytes({payload_ring_ + position, size}) != command.expected) return false;
+      if (const Bytes lines{pending.payloads[index], size}; hash_bytes(lines) == command.expected) {
+        store_payload(position, lines);
+      } else if (hash_bytes({payload_ring_ + position, size}) != command.expected) {
+        return false;
+      }
     }
+    store_line(options_.model, get_request_line(sequence), pending.line);
   }
+  options_.model.fence_stores();
   return true;
 }
 

@@ -4,6 +4,9 @@
 // Response n shows that request n was consumed, so that both lines and the request's payload can be
 // reused. Any thread collects the responses of all others, so a waiting thread that is preempted
 // never blocks the ring.
+//
+// Other processes may be able to store into the ring: those whose rings share its 2 MiB page, and a
+// revoked predecessor. The executor ignores a damaged request, so a late one is stored again.
 #pragma once
 
 #include <functional>
@@ -46,8 +49,8 @@ class RequestRing {
 
   RequestRing(const RingOptions& options, RingKind kind);
 
-  // Blocks only if the ring lacks space for `request`. The lines are copied, but the operations
-  // must stay valid until the request is complete or a call has failed.
+  // Blocks only if the ring lacks space for `request`. Its lines and operations must stay valid
+  // until the request is complete or a call has failed.
   [[nodiscard]] std::optional<Ticket> submit_request(Request request);
   // Stores the results of all requests up to `ticket`, if they have arrived, and returns whether
   // so.
@@ -59,25 +62,32 @@ class RequestRing {
   static constexpr std::size_t kMaxBatchLineCount = kDataRingLineCount / 2;
 
   struct PendingLine {
+    RequestLine line;
+    // The caller's bytes of each kWriteKind command.
+    std::array<const std::byte*, kCommandsPerLine> payloads;
     // Null for a command without a result.
     std::array<std::uint64_t*, kCommandsPerLine> results;
     // `submitted_bytes_` after the line's commands.
     std::uint64_t payload_end;
   };
 
-  // The next three need `mutex_`.
+  // The next five need `mutex_`.
   // Sends as much of `request` as fits, and removes that from it. `first_write_position` counts the
   // bytes of its first write that have been sent.
   void write_batch(Request& request, std::size_t& first_write_position);
   // Copies a prefix of `write` to the payload ring, and returns its command, or nullopt if the ring
   // is full.
   [[nodiscard]] std::optional<WordOperation> write_payload(const LineWrite& write);
+  void store_payload(std::uint64_t position, Bytes lines);
   void add_command(std::size_t index, const WordOperation& operation, bool is_ordered,
-                   std::uint64_t* result);
+                   std::uint64_t* result, const std::byte* payload = nullptr);
+  [[nodiscard]] PendingLine& get_pending_line(std::uint64_t sequence) {
+    return pending_[sequence & (line_count_ - 1)];
+  }
 
   [[nodiscard]] bool sleep_until_completion(Ticket ticket);
-  // Returns false if a stray store has hit an unanswered request, which the executor then ignores.
-  [[nodiscard]] bool are_requests_intact();
+  // Stores the unanswered requests again. Returns false if one is damaged in private memory.
+  [[nodiscard]] bool repeat_requests();
   [[nodiscard]] std::byte* get_request_line(std::uint64_t sequence) const {
     return options_.file_memory + options_.layout.get_request(id_, sequence);
   }
@@ -110,8 +120,7 @@ class RequestRing {
   std::uint64_t collected_bytes_ = 0;
   // By line. Not valid once the ring is closed.
   std::vector<PendingLine> pending_ = std::vector<PendingLine>(line_count_);
-  // The batch that is being encoded.
-  std::array<RequestLine, kMaxBatchLineCount> batch_lines_;
+  // Of the batch that is being encoded.
   std::array<RequestLine::CommandChecksums, kMaxBatchLineCount> batch_checksums_;
 };
 
