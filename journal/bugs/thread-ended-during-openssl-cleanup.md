@@ -14,3 +14,10 @@ application's error queue and allocate inside read sections.
 
 **Cost.** An explicit `OPENSSL_cleanup` does not report its end, so the first threads that end after it wait 3 s. The
 race remains if a cleanup takes longer than that.
+
+## Attempts to remove the timeout (F12)
+
+| Option | Result |
+|---|---|
+| Learn of the end from the callback of an `OBJ_NAME` type, which the cleanup calls after it has removed the destructor | Built. After `OBJ_NAME_new_index`, OpenSSL 3.0.19 called a null pointer in its own `OBJ_NAME_add`, at the first key generation |
+| Wait without a timeout once `exit` has begun | Not built. If a library's constructor has initialised OpenSSL, the cleanup is part of the dynamic linker's handler, and the end is reported only after that. A later library that joins its threads there would hang |
