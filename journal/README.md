@@ -154,6 +154,10 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A wait for a dead node's key reservation fenced a healthy node](bugs/reservation-wait-fenced-an-outer-section.md)
 - [Nodes that each ran for less than `renew_deadline` fenced nobody](bugs/short-lived-nodes-fenced-nobody.md)
 - [A stall of all nodes counted against each lease](bugs/stall-counted-against-leases.md)
+- [A silent node kept its id for two leases](bugs/silent-node-kept-its-id.md)
+- [Stray stores into another node's request ring fenced that node](bugs/stray-stores-fenced-other-nodes.md)
+- [`resize` fenced a node with an address-space limit](bugs/resize-fenced-a-node-with-an-address-space-limit.md)
+- [A starved thread that wrote a line back or used a connection got its node fenced](bugs/starved-owner-of-a-line-or-connection.md)
 - [A stalled recovery undid a saved atomic publish](bugs/stalled-recovery-undid-atomic-publish.md)
 
 ## The index and the library

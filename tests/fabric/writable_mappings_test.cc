@@ -85,8 +85,9 @@ TEST_P(WritableMappingsTest, OnlyTheOwnRequestAreaAndTheSharedHintsAreWritable) 
   EXPECT_EQ(pages, expected);
 }
 
-// A known issue. A device with 2 MiB pages makes a whole page writable. On `file`, a process keeps
-// its mapping until it notices its revocation.
+// A known issue: continuous stray stores can damage every repetition of a request. A device with 2
+// MiB pages makes a whole page writable. On `file`, a process keeps its mapping until it notices
+// its revocation.
 TEST_P(WritableMappingsTest, NoOtherIncarnationCanStoreIntoARequestArea) {
   const std::uint64_t area = layout_.get_request_area(NodeId{1});
   if (GetParam()) {
