@@ -196,54 +196,92 @@ TEST_F(DirectLoadTest, OlderCopyInARunningDeviceRejectsLoads) {
 }
 
 // Each request adds 1 to one word, so its result is the number of requests that preceded it.
-TEST(PipeServerTest, LeaseRequestPrecedesTheQueuedRequestsOfOtherNodes) {
-  constexpr std::size_t kBulkPipeCount = 200;
-  LocalRack rack(make_test_geometry());
-  const TestPort port(*rack.fabric, get_system_runtime(), 0);
-  const PoolOffset offset = rack.map.geometry.get_control_offset();
-  const ShardId shard = rack.map.find_extent(offset).shard;
-  const ReplicaChain& chain = rack.map.get_chain(shard);
-  std::uint16_t request_count = 0;
-  const auto send_addition = [&](Pipe& pipe) {
-    ++request_count;
+class PipeServerTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kBulkPipeCount = 200;
+
+  void SetUp() override {
+    while (bulk_pipes_.size() < kBulkPipeCount) bulk_pipes_.push_back(&connect_pipe(32 << 10));
+  }
+
+  // Returns once the device has accepted the pipe.
+  Pipe& connect_pipe(std::size_t ring_bytes) {
+    Pipe& pipe = pipes_.emplace_back(rack_.files.get_socket_path(chain_.head.device), ring_bytes);
+    send_addition(pipe);
+    receive_result(pipe);
+    return pipe;
+  }
+
+  void send_addition(Pipe& pipe) {
+    const auto found = std::ranges::find(pipes_, &pipe, [](Pipe& other) { return &other; });
     const shard::RequestHeader header{.type = shard::RequestType::execute,
                                       .entry_count = 1,
-                                      .shard = shard,
-                                      .pool_id = rack.map.geometry.pool_id,
-                                      .term = chain.term,
-                                      .issuer = port->get_incarnation(),
-                                      .sequence = request_count,
-                                      .slot = request_count};
-    const WordOperation operation{WordOperation::Kind::fetch_add, offset, 1};
-    const shard::ShardOperation addition{to_integer(operation.kind), offset, 1, 0,
+                                      .shard = shard_,
+                                      .pool_id = rack_.map.geometry.pool_id,
+                                      .term = chain_.term,
+                                      .issuer = port_->get_incarnation(),
+                                      .sequence = ++request_count_,
+                                      .slot = static_cast<std::uint16_t>(found - pipes_.begin())};
+    const WordOperation operation{WordOperation::Kind::fetch_add, offset_, 1};
+    const shard::ShardOperation addition{to_integer(operation.kind), offset_, 1, 0,
                                          operation.checksum};
     pipe.queue_message(0, shard::get_value_bytes(header), {{shard::get_value_bytes(addition)}});
     pipe.send_queued();
-  };
-  const auto receive_result = [](Pipe& pipe) {
+  }
+
+  static std::uint64_t receive_result(Pipe& pipe) {
     std::optional<Message> message;
     while (!(message = pipe.receive_message())) std::this_thread::yield();
     shard::WireReader reader(message->bytes);
     EXPECT_EQ(reader.read_value<shard::ResponseHeader>().status, shard::ResponseStatus::success);
     return reader.read_value<std::uint64_t>();
-  };
-  const fs::path path = rack.files.get_socket_path(chain.head.device);
-  std::deque<Pipe> bulk_pipes;
-  while (bulk_pipes.size() < kBulkPipeCount) bulk_pipes.emplace_back(path, 32 << 10);
-  Pipe lease_pipe(path, Pipe::kMinRingBytes);
-  for (Pipe& pipe : bulk_pipes) send_addition(pipe);
-  for (Pipe& pipe : bulk_pipes) receive_result(pipe);
-  send_addition(lease_pipe);
-  ASSERT_EQ(receive_result(lease_pipe), kBulkPipeCount);
+  }
 
-  rack.gate.is_closed = true;
-  for (Pipe& pipe : bulk_pipes) send_addition(pipe);
-  EXPECT_TRUE(wait_until([&] { return rack.gate.has_waiter.load(); }));
+  // Blocks the device in one request, and queues one on each other bulk pipe.
+  void queue_bulk_requests() {
+    rack_.gate.is_closed = true;
+    for (Pipe* const pipe : bulk_pipes_) send_addition(*pipe);
+    EXPECT_TRUE(wait_until([&] { return rack_.gate.has_waiter.load(); }));
+  }
+
+  void resume_device() {
+    rack_.gate.is_closed = false;
+    rack_.gate.is_closed.notify_all();
+  }
+
+  LocalRack rack_{make_test_geometry()};
+  const TestPort port_{*rack_.fabric, get_system_runtime(), 0};
+  const PoolOffset offset_ = rack_.map.geometry.get_control_offset();
+  const ShardId shard_ = rack_.map.find_extent(offset_).shard;
+  const ReplicaChain chain_ = rack_.map.get_chain(shard_);
+  std::deque<Pipe> pipes_;
+  std::vector<Pipe*> bulk_pipes_;
+  std::uint16_t request_count_ = 0;
+};
+
+TEST_F(PipeServerTest, LeaseRequestPrecedesTheQueuedRequestsOfOtherNodes) {
+  Pipe& lease_pipe = connect_pipe(Pipe::kMinRingBytes);
+  queue_bulk_requests();
   send_addition(lease_pipe);
-  rack.gate.is_closed = false;
-  rack.gate.is_closed.notify_all();
-  EXPECT_LE(receive_result(lease_pipe) - (kBulkPipeCount + 1), 32U);
-  for (Pipe& pipe : bulk_pipes) receive_result(pipe);
+  resume_device();
+  EXPECT_LE(receive_result(lease_pipe) - pipes_.size(), 32U);
+  for (Pipe* const pipe : bulk_pipes_) receive_result(*pipe);
+}
+
+// A device's pipe is as urgent as a lease's, and its ring holds the requests of several rounds.
+TEST_F(PipeServerTest, UrgentRequestsDoNotStarveBulkRequests) {
+  constexpr int kRequestsPerPipe = 2500;
+  std::array<Pipe*, 4> urgent_pipes{};
+  for (Pipe*& pipe : urgent_pipes) pipe = &connect_pipe(Pipe::kMaxRingBytes);
+  queue_bulk_requests();
+  for (Pipe* const pipe : urgent_pipes) {
+    for (int count = 0; count < kRequestsPerPipe; ++count) send_addition(*pipe);
+  }
+  resume_device();
+  std::uint64_t last_bulk_result = 0;
+  for (Pipe* const pipe : bulk_pipes_)
+    last_bulk_result = std::max(last_bulk_result, receive_result(*pipe));
+  EXPECT_LT(last_bulk_result, request_count_ * 3U / 4);
 }
 
 class PipeTest : public testing::Test {

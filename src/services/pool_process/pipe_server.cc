@@ -25,9 +25,12 @@ constexpr std::size_t kMaxUnsentRecordBytes = std::size_t{64} << 20;
 // Of one connection in one round.
 constexpr std::size_t kMaxServedBytes = 64 << 10;
 // A round ends with the bulk connection that reaches this, and each request counts as at least
-// kMinRequestBytes. So a lease waits for 16 small requests, however many nodes send them.
+// kMinRequestBytes. So a single lease waits for 16 small requests, however many nodes send them.
 constexpr std::size_t kMaxBulkBytes = 64 << 10;
 constexpr std::size_t kMinRequestBytes = 4 << 10;
+// That limit rises by this multiple of the round's urgent requests and accepted connections.
+// Otherwise rejoins starve the read sections, whose expiry causes further rejoins.
+constexpr std::size_t kBulkWeight = 2;
 // The root's records have a pipe of their own, so that no lease waits behind the other shards'.
 constexpr std::size_t kRootPeerRingBytes = Pipe::kMaxRingBytes / 2;
 constexpr Duration kReconnectInterval = 20ms;
@@ -226,8 +229,10 @@ class PollingServer final : public PipeServer {
     const auto accept = [&] {
       return ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
     };
-    while (ProcessLocalDescriptor socket = ProcessLocalDescriptor::create(accept))
+    while (ProcessLocalDescriptor socket = ProcessLocalDescriptor::create(accept)) {
       add_connection(std::make_unique<Connection>(std::move(socket)));
+      ++accepted_count_;
+    }
   }
 
   void handle_socket_events(int timeout_ms) {
@@ -269,18 +274,20 @@ class PollingServer final : public PipeServer {
   bool run_round() {
     now_ = std::chrono::steady_clock::now();
     if (now_ >= next_socket_check_time_) handle_socket_events(0);
-    const bool has_urgent_message = serve_connections(polled_urgent_, SIZE_MAX);
-    const bool has_received = serve_connections(polled_bulk_, kMaxBulkBytes) || has_urgent_message;
+    const std::size_t urgent_bytes = serve_connections(polled_urgent_, SIZE_MAX);
+    const std::size_t accepted_bytes = std::exchange(accepted_count_, 0) * kMinRequestBytes;
+    const std::size_t bulk_bytes = serve_connections(
+        polled_bulk_, kMaxBulkBytes + kBulkWeight * (urgent_bytes + accepted_bytes));
     if (now_ >= next_idle_check_time_) {
       stop_polling_unused_since(now_ - kMaxIdleDuration);
       next_idle_check_time_ = now_ + kMaxIdleDuration / 4;
     }
-    return has_received;
+    return urgent_bytes + bulk_bytes != 0;
   }
 
-  // Serves `polled` in rotation, each at most once, until `max_bytes` are served. Returns whether
-  // any had a message.
-  bool serve_connections(std::deque<Connection*>& polled, std::size_t max_bytes) {
+  // Serves `polled` in rotation, each at most once, until `max_bytes` are served. Returns the
+  // served bytes.
+  std::size_t serve_connections(std::deque<Connection*>& polled, std::size_t max_bytes) {
     std::size_t served_bytes = 0;
     for (std::size_t count = polled.size(); count > 0 && served_bytes < max_bytes; --count) {
       Connection& connection = *polled.front();
@@ -296,7 +303,7 @@ class PollingServer final : public PipeServer {
         shards_.load()->detach_port(issuer);
       send_queued_messages();
     }
-    return served_bytes != 0;
+    return served_bytes;
   }
 
   // Returns the size of the requests and responses, or 0 if there was none.
@@ -363,6 +370,8 @@ class PollingServer final : public PipeServer {
   // Each round serves all urgent connections, and then the bulk ones in rotation.
   std::deque<Connection*> polled_urgent_;
   std::deque<Connection*> polled_bulk_;
+  // Since the previous round.
+  std::size_t accepted_count_ = 0;
   std::vector<epoll_event> events_;
   // Those with messages that are queued, but not published.
   std::vector<Connection*> unsent_;
