@@ -7,10 +7,10 @@ import signal
 import subprocess
 import time
 import uuid
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import grpc  # type: ignore
 from google.protobuf import descriptor_pb2, message_factory  # type: ignore
@@ -229,8 +229,29 @@ class Containerd:
     def run_container(self, pod: Pod, reference: str, command: list[str], **config: Any) -> str:
         """Returns the container's output, and fails unless its exit code is 0."""
         log_path = self.directory / f"{uuid.uuid4().hex}.log"
-        container_id = self.start_container(pod, reference, command, log_path=log_path.name,
-                                            **config)
+        container_id = self.create_container(pod, reference, command, log_path=log_path.name,
+                                             **config)
+        # The container's exit cancels containerd's asynchronous open of a FIFO. A second reader
+        # keeps the output that containerd then omits from the log.
+        with ExitStack() as stack:
+            fifos = [stack.enter_context(self.open_output_fifo(container_id, stream))
+                     for stream in ("stdout", "stderr")]
+            self.runtime.call_method("StartContainer", "Id", id=container_id)
+            exit_code = self.wait_for_exit(container_id, log_path)
+            unread_lines = [line for fifo in fifos for line in (fifo.read() or b"").splitlines()]
+        # Each line is "TIME STREAM TAG TEXT".
+        output = "".join(line.split(" ", 3)[3] for line in log_path.read_text().splitlines(True))
+        output += "".join(f"{line.decode()}\n" for line in unread_lines)
+        assert exit_code == 0, (exit_code, output)
+        return output
+
+    def open_output_fifo(self, container_id: str, stream: str) -> BinaryIO:
+        directory = self.directory / "state/io.containerd.grpc.v1.cri/containers" / container_id
+        [path] = directory.glob(f"io/*/{container_id}-{stream}")
+        return open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0)
+
+    def wait_for_exit(self, container_id: str, log_path: Path) -> int:
+        """Returns the exit code, once containerd has closed `log_path`."""
         deadline = time.monotonic() + CALL_TIMEOUT_S
         while (status := self.runtime.call_method(
                 "ContainerStatus", "Id", "ContainerStatusResponse", id=container_id
@@ -241,10 +262,7 @@ class Containerd:
         while self.has_open_file(log_path):
             assert time.monotonic() < deadline, f"containerd did not close {log_path}"
             time.sleep(0.002)
-        # Each line is "TIME STREAM TAG TEXT".
-        output = "".join(line.split(" ", 3)[3] for line in log_path.read_text().splitlines(True))
-        assert status.exit_code == 0, (status.exit_code, output)
-        return output
+        return int(status.exit_code)
 
     def has_open_file(self, path: Path) -> bool:
         for link in Path(f"/proc/{self.process.pid}/fd").iterdir():
