@@ -1,6 +1,6 @@
 # The installer deletes a retagged sandbox image, and no pod starts afterwards
 
-**Found by** the model-run test of the clients and connectors. **The fix is open** (I22).
+**Found by** the model-run test of the clients and connectors. It was I22.
 
 **Promises.** The chart installs without a drain, and removes only images that their next start can pull through RackPool.
 
@@ -11,7 +11,10 @@ Any other local tag of a pulled image is deleted too. With a name that can be pu
 
 **Cause.** `remove_pulled_images` in `packaging/kubernetes/rackpool-host.sh` removes every name of a digest that has one `NAME@DIGEST`.
 
-**Fix idea, not tried.** Before any change, check that the sandbox image can be pulled, and refuse otherwise. Remove a tag only if its own repository has a
-digest name. That alone may not suffice, since an image that overlayfs has unpacked may have no blobs.
+**Fix.** It removes a name only if that name's own repository has a digest name, and the manifest has containerd's label of a download. The second condition keeps an
+import with a `NAME@DIGEST` name, which was deleted too. containerd unpacks a kept image again from its blobs. If `discard_unpacked_layers` has deleted those of a
+local sandbox tag, the installer refuses before any change.
 
-**Test:** `test_installer_keeps_a_local_tag_of_a_pulled_image`, an expected failure, runs that function with a substitute for `ctr`.
+**What remains.** A local tag in the pulled repository itself cannot be told from a pulled one. An import keeps the label if its archive has it as an annotation.
+
+**Tests:** `test_chart_installer.py` runs those functions against containerd. The whole installer was not run again with a kubelet.

@@ -223,15 +223,37 @@ configure_kubelet() {
 }
 
 # An image that overlayfs has unpacked has no authorisation, and may have no blobs. Without it, the
-# kubelet pulls it through the proxy at its next start. Running containers keep their snapshots. An
-# imported image has no digest name, and stays because it cannot be pulled again.
+# kubelet pulls it through the proxy at its next start. Running containers keep their snapshots.
+# A name that cannot be pulled again stays: a local tag, whose repository has no digest name, and
+# any name of an imported image, whose manifest has no source label.
 remove_pulled_images() {
   [[ ! -e $root/state/images-removed ]] || return 0
-  run_ctr images list | awk '
-    NR > 1 { digests[$1] = $3; if ($1 ~ /@/ && $1 !~ /^import-/) is_pulled[$3] = 1 }
-    END { for (name in digests) if (digests[name] in is_pulled) print name }' |
-    xargs --no-run-if-empty ctr --namespace k8s.io images remove
+  { run_ctr content list && run_ctr images list; } | awk '
+    function get_repository(name) { sub(/(:[^:\/]*)?(@.*)?$/, "", name); return name }
+    $1 == "REF" { is_image_list = 1; next }
+    !is_image_list { if ($0 !~ /distribution\.source/) is_imported[$1] = 1; next }
+    { digests[$1] = $3 }
+    $1 ~ /@/ && $1 !~ /^import-/ && !($3 in is_imported) { is_pulled[get_repository($1), $3] = is_pulled[$3] = 1 }
+    END {
+      for (name in digests) {
+        if ((get_repository(name), digests[name]) in is_pulled) print name
+        else if (name !~ /^sha256:/) has_local_name[digests[name]] = 1
+      }
+      for (name in digests)
+        if (name ~ /^sha256:/ && digests[name] in is_pulled && !(digests[name] in has_local_name)) print name
+    }' | xargs --no-run-if-empty ctr --namespace k8s.io images remove
   write_file $root/state/images-removed </dev/null
+}
+
+# containerd unpacks a sandbox image that stays from its blobs, which `discard_unpacked_layers` deletes.
+check_sandbox_image() {
+  local name
+  [[ ! -e $root/state/images-removed ]] || return 0
+  name=$("/proc/$(get_main_pid containerd)/exe" --config "$containerd_config" config dump |
+    sed -nE "s/^ *sandbox(_image)? = ['\"](.+)['\"]$/\2/p")
+  [[ $name == *@* || $(run_ctr images check "name==$name") != *incomplete* ||
+    $'\n'$(run_ctr images list --quiet) == *$'\n'"${name%:*}@"* ]] ||
+    exit_with_error "the sandbox image $name is a local tag without its layer blobs; configure the name that was pulled"
 }
 
 # A mount keeper of an earlier version can still run.
@@ -248,6 +270,7 @@ install_host() {
   check_host
   [[ -z $(get_kubelet_flag --image-service-endpoint) ]] ||
     exit_with_error "the kubelet's flag --image-service-endpoint would bypass RackPool; remove it"
+  check_sandbox_image
   write_kubeconfig
   install_node
   configure_containerd
