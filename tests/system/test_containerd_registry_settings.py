@@ -3,6 +3,7 @@
 tests/registry/README.md lists the settings with their tests.
 """
 
+import json
 import os
 import select
 import shutil
@@ -16,9 +17,12 @@ from contextlib import contextmanager
 import pytest
 
 from containerd_fixtures import USERS, build_data_image, hash_data, start_cluster  # noqa: F401
+from expected_failures import expect_promise
 from image_builder import build_image
+from ports import reserve_port
 from rack_driver import EXIT_USAGE, needs_root, wait_until
 from registry_fixtures import Registry, create_certificate, encode_auth
+from test_known_issues_containerd import get_rpc_error
 from test_registry_client import PROBE, run_probe
 
 IMAGE = build_image([{"file": b"text"}])
@@ -270,3 +274,34 @@ def test_pod_starts_from_the_mirror_in_containerds_hosts_file(cluster, tmp_path)
         containerd.pull_image(reference, True, "team")
         assert hash_data(containerd, reference) == expected
         assert cluster.count_layer_bytes(image, "containerd") == 0
+
+
+@needs_root
+def test_proxy_pulls_from_a_private_mirror_of_a_private_registry(cluster, tmp_path):
+    with (Registry(tmp_path / "mirror", USERS, use_tls=True) as mirror,
+          reserve_port("127.0.0.1") as closed_port):
+        registry_host = f"127.0.0.1:{closed_port.getsockname()[1]}"
+        mirror.push_image("app:v1", build_data_image(1)[0])
+        write_hosts_file(tmp_path / "certs.d", registry_host,
+                         f'[host."https://{mirror.host}"]\nca = "{mirror.ca_file}"\n')
+        auths = {mirror.host: encode_auth("alice", USERS["alice"]),
+                 registry_host: encode_auth("bob", USERS["bob"])}
+        (tmp_path / "auth.json").write_text(
+            json.dumps({"auths": {host: {"auth": auth} for host, auth in auths.items()}}))
+        rack = cluster.start_rack(
+            f'auth_file = "{tmp_path}/auth.json"\n'
+            f'[registry]\ncertificates_directory = "{tmp_path}/certs.d"\n', nodes=1)
+        containerd = cluster.start_containerd(0, version="1.6")
+        containerd.stop_process()
+        with open(containerd.directory / "base.toml", "a") as config:
+            config.write(f'  registry.config_path = "{tmp_path}/certs.d"\n')
+            for host, auth in auths.items():
+                config.write(f'  registry.configs."{host}".auth.auth = "{auth}"\n')
+        containerd.write_config(rack.get_node_status(0)["snapshotter_socket"])
+        containerd.start_process()
+        # Like the kubelet's request for a pod without a secret, it has no field `auth`.
+        error = get_rpc_error(containerd.proxy.call_method, "PullImage", "PullImageRequest", "Id",
+                              image={"image": f"{registry_host}/app:v1"},
+                              sandbox_config={"metadata": {"namespace": "team"}})
+    assert error is None or "401" in error or "authorization failed" in error, error
+    expect_promise(error is None, error)

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <span>
+
 #include "core/base/errors.h"
 #include "services/snapshotter/image_importer.h"
 
@@ -25,26 +27,36 @@ Result<registry::Credentials> parse_credentials(const cri::PullImageRequest::Aut
   return registry::Credentials{.registry_token = auth.registry_token()};
 }
 
-// CRI has room for one host's credentials: the registry's, or else those of a mirror or a
-// redirect's target. Without `server_address`, containerd would send them to any host that asks.
-// It compares that address with the registry's name as the reference spells it.
-void set_credentials(cri::PullImageRequest& request, const Pull& pull, const ContainerdName& name) {
-  request.clear_auth();
-  const auto& entries = pull.keychain.get_entries();
-  if (entries.empty()) return;
-  const auto registry_entry = entries.find(pull.reference.repository.registry);
-  const auto& [entry_host, credentials] =
-      registry_entry == entries.end() ? *entries.begin() : *registry_entry;
-  const std::string& host = registry_entry == entries.end() ? entry_host : name.registry;
-  cri::PullImageRequest::AuthConfig& auth = *request.mutable_auth();
+// Without `server_address`, containerd would send the credentials to any host that asks.
+cri::PullImageRequest::AuthConfig build_auth_config(const std::string& host,
+                                                    const registry::Credentials& credentials) {
+  cri::PullImageRequest::AuthConfig auth;
   auth.set_server_address("https://" +
                           (host == registry::kDockerHub ? "registry-1.docker.io" : host));
   auth.set_identity_token(credentials.identity_token);
   auth.set_registry_token(credentials.registry_token);
   // containerd prefers a username to an identity token, and config.json may have both.
-  if (!credentials.identity_token.empty()) return;
+  if (!credentials.identity_token.empty()) return auth;
   auth.set_username(credentials.username);
   auth.set_password(credentials.password);
+  return auth;
+}
+
+// CRI has room for one host's credentials, so this returns a copy of `request` for each host: the
+// registry first, and then its mirrors and redirect targets. containerd compares the registry's
+// address with its name as the reference spells it.
+std::vector<cri::PullImageRequest> build_authenticated_requests(cri::PullImageRequest request,
+                                                                const Pull& pull,
+                                                                const ContainerdName& name) {
+  request.clear_auth();
+  if (pull.keychain.get_entries().empty()) return {request};
+  std::vector<cri::PullImageRequest> requests;
+  for (const auto& [host, credentials] : pull.keychain.get_entries()) {
+    const bool is_registry = host == pull.reference.repository.registry;
+    *request.mutable_auth() = build_auth_config(is_registry ? name.registry : host, credentials);
+    requests.insert(is_registry ? requests.begin() : requests.end(), request);
+  }
+  return requests;
 }
 
 // The image and the runtime handler, which may select the snapshotter, determine a pull's effect.
@@ -154,7 +166,6 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   const registry::ContentDigest digest = pull->image->resolved_digest;
   const ContainerdName name(request.image().image(), reference);
   request.mutable_image()->set_image(name.format_digest_name(digest));
-  set_credentials(request, *pull, name);
   // The kubelet pulls for a pod right before it creates the container, so the replay can run beside
   // containerd's pull. Without a free thread, the future is deferred and never runs.
   std::future<void> preparation;
@@ -162,7 +173,13 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
     preparation = std::async([this, pull] { puller_.prepare_start(*pull); });
   cri::PullImageResponse response;
   if (pull->image->outage_documents.empty()) {
-    auto forwarded_response = forward_pull(context, request);
+    const auto requests = build_authenticated_requests(request, *pull, name);
+    auto forwarded_response = forward_pull(context, requests.front());
+    for (const cri::PullImageRequest& other_request : std::span(requests).subspan(1)) {
+      if (forwarded_response) break;
+      if (auto other_response = forward_pull(context, other_request))
+        forwarded_response = std::move(other_response);
+    }
     has_forwarding_failed = !forwarded_response;
     RACKPOOL_TRY(forwarded_response);
     response = std::move(*forwarded_response);
