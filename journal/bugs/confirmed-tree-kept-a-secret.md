@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_removal_deletes_the_secret_of_a_confirmed_tree`.
+
+**A second tree.** A review found that the fix ended only one confirmed tree of the tenant, while each repository and index has its own, and none on a node with zero-copy mounts.
+The collector now ends all of them. `test_removal_deletes_the_secret_of_confirmed_trees_of_two_repositories` shows the first case; the second was not run.

@@ -169,8 +169,6 @@ def test_container_that_was_created_on_a_rejected_claim_does_not_start(cluster, 
         assert "is rejected" in start.result()
 
 
-@pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True,
-                   reason="containerd reports no pull that finds all its snapshots.")
 def test_rejected_claim_leaves_the_real_image_usable_without_the_proxy(cluster, images):
     reference = images.push_forged_image("bob")
     containerd = cluster.start_containerd(0, version="2")
@@ -229,6 +227,26 @@ def test_removal_deletes_the_secret_of_a_confirmed_tree(cluster, images):
     containerd.remove_pods()
     containerd.remove_image(reference)
     wait_until(lambda: secret not in read_database_bytes(cluster.rack), 45)
+
+
+def test_removal_deletes_the_secret_of_confirmed_trees_of_two_repositories(cluster, images):
+    cluster.permissions["alice"].append("bob")
+    references = [images.push_image(name, Env=[f"A={name}"]) for name in ("private", "bob")]
+    containerd = cluster.start_containerd(0, version="2")
+    images.hide_layer()
+    # The proxy mounts the tree of each pull for a pod.
+    for reference in references:
+        pull_as(containerd, "alice", reference)
+    assert cluster.rack.get_metrics()["rackpool_image_fills"] == 2
+    images.restore_layer()
+    wait_until(lambda: get_index_count(cluster.rack, "confirmed") == 2, TIMEOUT_S)
+    public_image = build_image([BASE_LAYER, DATA_LAYER], {"Env": ["A=b"]})
+    containerd.pull_image(cluster.registry.push_image("app", public_image), True, "team-alice")
+    secret = encode_auth("alice", USERS["alice"]).encode()
+    assert secret in read_database_bytes(cluster.rack)
+    for reference in references:
+        containerd.remove_image(reference)
+    wait_until(lambda: secret not in read_database_bytes(cluster.rack), TIMEOUT_S)
 
 
 def test_evicted_page_is_read_although_the_verdict_cannot_be_recorded(cluster):

@@ -235,6 +235,11 @@ std::optional<Digest> Store::find_confirmed_tree(std::string_view tenant,
   return image::find_confirmed_tree(state_->context, tenant, chain_id);
 }
 
+std::vector<Digest> Store::list_confirmed_trees(std::string_view tenant,
+                                                const Digest& chain_id) const {
+  return image::list_confirmed_trees(state_->context, tenant, chain_id);
+}
+
 Status Store::remove_image(std::string_view tenant, const registry::Reference& reference) {
   const std::string name = reference.to_string();
   return release_images(*state_, tenant, {Owner::tag, Owner::mount_command}, name,

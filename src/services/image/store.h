@@ -151,6 +151,9 @@ class Store {
   // Returns the id of a mounted provisional chain of the tenant that equals the chain `chain_id`.
   [[nodiscard]] std::optional<Digest> find_confirmed_tree(std::string_view tenant,
                                                           const Digest& chain_id) const;
+  // Returns the ids of all such chains.
+  [[nodiscard]] std::vector<Digest> list_confirmed_trees(std::string_view tenant,
+                                                         const Digest& chain_id) const;
   // Waits until the tenant's chain has no unverified layer. Fails with `corrupt` if its index is
   // rejected, and with `not_found` if the chain has no record.
   [[nodiscard]] Status wait_until_verified(std::string_view tenant, const Digest& chain_id,

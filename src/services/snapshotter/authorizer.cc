@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/base/waiting.h"
 
@@ -214,6 +215,7 @@ RpcResult<Authorizer::Trees> Authorizer::list_holders(const Request& request,
   auto reference = parse_image_labels(layers.pool_record->info().labels());
   // It keeps its authorisation.
   std::shared_ptr<const Pull> pull;
+  bool has_tried_other_images = false;
   for (std::optional<ImagePuller::RunningPull> wait;;) {
     const auto unverified_records =
         store_.find_unverified_images(chain_id, image::Owner::snapshotter);
@@ -227,8 +229,10 @@ RpcResult<Authorizer::Trees> Authorizer::list_holders(const Request& request,
     for (const std::string& tenant : tenants) add_verified_trees(tenant, layers, trees);
     if (!trees.empty()) return trees;
     if (unverified_records.empty()) {
-      if (!reference || pull) return trees;
-      pull = puller_.pull_image(puller_.get_tenant(), *reference, {}, request.caller);
+      if (!reference || has_tried_other_images) return trees;
+      has_tried_other_images = pull != nullptr;
+      pull = pull ? pull_other_image(request.caller, chain_id, *pull)
+                  : puller_.pull_image(puller_.get_tenant(), *reference, {}, request.caller);
       continue;
     }
     // Among several claims, a wrong choice would make the container wait for another's registry.
@@ -303,7 +307,7 @@ RpcResult<bool> Authorizer::has_authorization(
 
 RpcResult<std::shared_ptr<const Pull>> Authorizer::pull_without_secret(
     const Caller& caller, const Tenant& tenant, const std::string& image,
-    const std::string& specified_image) {
+    const std::string& specified_image, const Pull* failed_pull) {
   RACKPOOL_ASSIGN(cri_image, containerd_.find_image(*caller.context, image));
   std::vector<registry::Reference>& names = cri_image.digest_names;
   if (const auto specified = registry::Reference::parse(specified_image)) {
@@ -316,12 +320,30 @@ RpcResult<std::shared_ptr<const Pull>> Authorizer::pull_without_secret(
     RACKPOOL_ASSIGN(manifest,
                     containerd_.find_manifest(*caller.context, *name.digest, cri_image.id));
     if (!manifest) continue;
+    if (failed_pull != nullptr && failed_pull->reference.repository == name.repository &&
+        failed_pull->reference.digest == manifest->digest) {
+      continue;
+    }
     auto pull = puller_.pull_image(tenant, {name.repository, "", manifest->digest}, {}, caller);
     if (pull->image && pull->image->config_digest == cri_image.id) return pull;
     if (!pull->image) {
       spdlog::warn("tenant {:?} cannot pull {} without a secret: {:?}", tenant.name,
                    pull->reference.to_string(), pull->image.error().describe());
     }
+  }
+  return nullptr;
+}
+
+// A snapshot's labels name the first image of its chain, whose claim may have been rejected since.
+// containerd reports no later pull, because that finds all its snapshots.
+std::shared_ptr<const Pull> Authorizer::pull_other_image(const Caller& caller,
+                                                         const registry::Digest& chain_id,
+                                                         const Pull& failed_pull) {
+  const auto image_ids =
+      containerd_.list_image_ids(*caller.context, chain_id).value_or(std::vector<std::string>());
+  for (const std::string& image_id : image_ids | std::views::take(kMaxNameCount)) {
+    auto pull = pull_without_secret(caller, puller_.get_tenant(), image_id, "", &failed_pull);
+    if (pull && *pull) return std::move(*pull);
   }
   return nullptr;
 }

@@ -68,7 +68,8 @@ class Authorizer {
                                          const Container* container);
   // Returns the trees of the tenants that hold the pooled layers: `preferred_tenant`, and then the
   // others, latest pull first. If there is none, it pulls the image that the pool snapshot's labels
-  // name. With `is_for_container`, a container's authorisation will follow.
+  // name, and then containerd's other images of that chain. With `is_for_container`, a container's
+  // authorisation will follow.
   RpcResult<Trees> list_holders(const Request& request, const std::string& preferred_tenant,
                                 bool is_for_container = false);
   // Appends the trees of a tenant that holds the pooled layers.
@@ -87,10 +88,15 @@ class Authorizer {
                                     const registry::Digest& chain_id,
                                     const std::optional<registry::ContentDigest>& image_id);
   // Pulls `image` by its names until one succeeds, starting with the repository of
-  // `specified_image`. Returns that pull, or null.
+  // `specified_image`, and skipping the manifest of `failed_pull`. Returns that pull, or null.
   RpcResult<std::shared_ptr<const Pull>> pull_without_secret(
       const Caller& caller, const Tenant& tenant, const std::string& image,
-      const std::string& specified_image = "");
+      const std::string& specified_image = "", const Pull* failed_pull = nullptr);
+  // Pulls one of containerd's images whose top chain is `chain_id`, other than that of
+  // `failed_pull`. Returns that pull, or null.
+  std::shared_ptr<const Pull> pull_other_image(const Caller& caller,
+                                               const registry::Digest& chain_id,
+                                               const Pull& failed_pull);
   // Logs and counts the error. It names no repository, because the pod's events show it.
   tl::unexpected<grpc::Status> refuse_mount(const Tenant& tenant, const std::string& image);
 

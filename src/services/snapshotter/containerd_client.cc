@@ -207,6 +207,23 @@ RpcResult<CriImage> ContainerdClient::find_image(const Context& context,
   return result;
 }
 
+RpcResult<std::vector<std::string>> ContainerdClient::list_image_ids(
+    const Context& context, const registry::Digest& chain_id) const {
+  content::ListRequest request;
+  request.add_filters(
+      concatenate("labels.\"", kSnapshotLabel, "\"==\"", chain_id.to_string(), '"'));
+  const auto call_context = create_call_context(context);
+  const auto stub = content::Content::NewStub(channel_);
+  const auto reader = stub->List(call_context.get(), request);
+  std::vector<std::string> image_ids;
+  for (content::ListResponse batch; reader->Read(&batch);) {
+    for (const content::Blob& blob : batch.blobs()) image_ids.push_back(blob.digest());
+  }
+  if (const grpc::Status status = reader->Finish(); !status.ok())
+    return make_call_error("the images of chain " + chain_id.to_string(), status);
+  return image_ids;
+}
+
 RpcResult<std::map<registry::ContentDigest, WallTime>> ContainerdClient::list_image_digests(
     const std::stop_token& stop_token) const {
   namespaces::ListResponse list;

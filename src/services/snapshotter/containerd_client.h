@@ -25,6 +25,8 @@ inline constexpr const char* kSnapshotterName = "rackpool";
 // A pull sets these labels for the garbage collection, on a manifest and on an index.
 inline constexpr const char* kConfigLabel = "containerd.io/gc.ref.content.config";
 inline constexpr const char* kChildLabelPrefix = "containerd.io/gc.ref.content.m.";
+// An unpacked image's configuration has this label, whose value is the top chain id.
+inline constexpr const char* kSnapshotLabel = "containerd.io/gc.ref.snapshot.rackpool";
 
 // Runs `call` with a context that has a timeout, and that `stop_token` cancels.
 grpc::Status run_background_call(const std::stop_token& stop_token,
@@ -90,6 +92,9 @@ class ContainerdClient {
   // `image` is an id or a name. The result has no names if CRI does not know it.
   [[nodiscard]] RpcResult<CriImage> find_image(const Context& context,
                                                const std::string& image) const;
+  // Returns the ids of the unpacked images whose top chain is `chain_id`.
+  [[nodiscard]] RpcResult<std::vector<std::string>> list_image_ids(
+      const Context& context, const registry::Digest& chain_id) const;
   // Returns the digests of the manifests of all namespaces, and those of their configurations.
   // They include the images that containerd is still pulling. Each has the earliest time at which
   // containerd has stored one of those manifests.

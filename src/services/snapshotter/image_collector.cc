@@ -97,9 +97,9 @@ void ImageCollector::release_unused_images(const std::stop_token& stop_token) {
     // An idle tree would keep the record and its secret.
     for (const image::ImageLayer& layer : record->layers)
       backend_.mount_server->cancel_idle_timeout({record->tenant, layer.chain_id});
-    if (const auto tree =
-            backend_.store->find_confirmed_tree(record->tenant, record->get_claimed_chain_id()))
-      backend_.mount_server->cancel_idle_timeout({record->tenant, *tree});
+    for (const registry::Digest& tree_id :
+         backend_.store->list_confirmed_trees(record->tenant, record->get_claimed_chain_id()))
+      backend_.mount_server->cancel_idle_timeout({record->tenant, tree_id});
   }
 }
 

@@ -143,9 +143,7 @@ RpcResult<void> import_image(const grpc::ServerContext& context, const Container
     RACKPOOL_TRY(
         import.store_document(documents[index], label, documents[index + 1].digest.to_string()));
   }
-  RACKPOOL_TRY(import.store_document(
-      documents.back(), concatenate("containerd.io/gc.ref.snapshot.", kSnapshotterName),
-      image.chain_id.to_string()));
+  RACKPOOL_TRY(import.store_document(documents.back(), kSnapshotLabel, image.chain_id.to_string()));
   RACKPOOL_TRY(import.request_snapshots(image, digest_name));
   containerd::services::images::v1::Descriptor target;
   target.set_media_type(get_media_type(documents.front(), documents.size() > 2));

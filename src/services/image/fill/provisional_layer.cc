@@ -31,18 +31,25 @@ Digest compute_provisional_id(const ImageRecord& record, const LayerTable& table
   return id;
 }
 
-std::optional<Digest> find_confirmed_tree(Context& context, std::string_view tenant,
-                                          const Digest& chain_id) {
-  if (context.options.is_layer_mapped) return std::nullopt;
+std::vector<Digest> list_confirmed_trees(Context& context, std::string_view tenant,
+                                         const Digest& chain_id) {
+  std::vector<Digest> provisional_ids;
   for (const RecordPointer& record : context.catalog.find_provisional_records(chain_id)) {
     const Digest provisional_id = get_chain_id(record->layers);
     if (record->tenant == tenant && !record->has_unverified_layer() &&
         record->get_claimed_chain_id() == chain_id &&
         context.catalog.get_leases().has_lease(tenant, provisional_id, Owner::tree)) {
-      return provisional_id;
+      provisional_ids.push_back(provisional_id);
     }
   }
-  return std::nullopt;
+  return provisional_ids;
+}
+
+std::optional<Digest> find_confirmed_tree(Context& context, std::string_view tenant,
+                                          const Digest& chain_id) {
+  if (context.options.is_layer_mapped) return std::nullopt;
+  const std::vector<Digest> provisional_ids = list_confirmed_trees(context, tenant, chain_id);
+  return provisional_ids.empty() ? std::nullopt : std::optional(provisional_ids.front());
 }
 
 Result<ImageLayer> make_provisional_layer(const ImageRecord& record, const ImageLayer& layer,

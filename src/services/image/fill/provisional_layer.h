@@ -22,8 +22,11 @@ namespace rackpool::image {
                                                         const ImageLayer& layer,
                                                         const LayerTable& table);
 
-// Returns the id of a provisional chain of the tenant that has turned out to equal the chain
-// `chain_id`, and that is still mounted. A node that maps layers prefers a zero-copy mount.
+// Returns the ids of the tenant's provisional chains that have turned out to equal the chain
+// `chain_id`, and that are still mounted. Each repository and each index has its own.
+[[nodiscard]] std::vector<Digest> list_confirmed_trees(Context& context, std::string_view tenant,
+                                                       const Digest& chain_id);
+// Returns one of those to reuse. A node that maps layers prefers a zero-copy mount.
 [[nodiscard]] std::optional<Digest> find_confirmed_tree(Context& context, std::string_view tenant,
                                                         const Digest& chain_id);
 
