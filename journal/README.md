@@ -680,6 +680,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [The taint service's user could change more than its taint](bugs/taint-user-permissions.md)
 - [After the pool starts empty, one new host stops the pods of all other hosts](bugs/changed-node-id-breaks-containerd.md)
 - [The secret of a removed, lazily started image stayed on the node](bugs/confirmed-tree-kept-a-secret.md)
+- [A rejected claim blocked the real image outside the proxy](bugs/rejected-claim-blocked-the-real-image.md)
 - [The installer deletes a retagged sandbox image, and no pod starts afterwards](bugs/installer-removes-a-retagged-sandbox-image.md)
 - [A container of a lazily pulled image lost its writable layer after `down`](bugs/lazy-snapshot-unusable-after-down.md)
 - [The proxy withholds a private mirror's password from containerd](bugs/proxy-withholds-a-mirrors-password.md)
@@ -832,4 +833,5 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Torture failed at 1,000 `file` nodes, and two fixes were undone](bugs/torture-failures-on-a-slow-machine.md)
 - [What the independent check found](bugs/torture-findings.md)
 - [A raised timeout, and a timer without a test](bugs/weak-tests.md)
+- [containerd dropped a short container's output, and a test failed](bugs/containerd-dropped-a-short-containers-output.md)
 - [Open leads](bugs/open-leads.md)

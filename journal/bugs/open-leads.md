@@ -49,8 +49,7 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 
 **Images and Kubernetes**
 - One lost shard may reject a correct start index, if another shard accepts the mark.
-- A second confirmed tree may keep a removed secret.
-- The installer also removes an imported image whose archive had a `NAME@DIGEST` name.
+- The installer still removes a local tag in a pulled repository, and an import with a `NAME@DIGEST` name whose archive has containerd's source annotation.
 - With `AlwaysPullImages`, an upgrade with wrong registry settings passes the installer's health check, and its repair pod cannot be pulled.
 - `uninstall_host` rewrites the taint service's kubeconfig before its drain check. A node that has moved to another release keeps getting the first release's removal jobs.
 - containerd's forwarded pull does not use a mirror that only the node's settings name, even with `fall_back_to_registry = false`.
