@@ -193,7 +193,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A key reservation delayed its tenant's unrelated keys](bugs/key-reservation-delayed-unrelated-keys.md)
 - [A node that lost the election of the timekeeper wrote values that expired early](bugs/lost-takeover-expired-early.md)
 - [A dozen tenants' `MGET`s pause the `MSET`s of every other tenant](bugs/overlapping-pauses-stop-other-tenants.md)
-- [A paused tail that takes over delays every expiry by its pause](bugs/paused-tail-delays-expiry.md)
+- [A paused tail that takes over delayed every expiry by its pause](bugs/paused-tail-delays-expiry.md)
 - [Another tenant's erases starved a snapshot of release 0.3.0](bugs/previous-release-snapshot-starved.md)
 - [Reads failed, waited or repeated because of expired values](bugs/reads-failed-at-expired-values.md)
 - [A snapshot hid a value that was renewed in time and erased later](bugs/snapshot-hid-a-renewed-value.md)

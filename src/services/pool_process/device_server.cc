@@ -307,6 +307,12 @@ class EpollDeviceServer final : public DeviceServer, private shard::DeviceTransp
     send_message(address.connection, MessageKind::shard, address.tag, response);
   }
 
+  LineArrival measure_arrival(const shard::ReplyAddress& address) override {
+    if ((address.connection & local::PipeServer::kConnectionBit) != 0) return {.is_local = true};
+    const ConnectionPointer connection = connections_.find_connection(address.connection);
+    return {connection ? measure_min_silence(connection->stream.get_descriptor()) : Duration{}};
+  }
+
   // The root holds the leases.
   void send_peer_request(DeviceId device, ShardId shard, Bytes request) override {
     if (options_.pipes != nullptr) return options_.pipes->send_peer_request(device, shard, request);

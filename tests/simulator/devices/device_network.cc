@@ -81,6 +81,11 @@ class DeviceNetwork::Transport final : public shard::DeviceTransport {
   void send_peer_request(DeviceId device, ShardId, Bytes request) override {
     network_.send_peer_request(id_, device, {request.begin(), request.end()});
   }
+  // As over TCP, it knows only the latest arrival from that device.
+  LineArrival measure_arrival(const shard::ReplyAddress& address) override {
+    const DeviceId source{static_cast<std::uint32_t>(address.connection - 1)};
+    return {network_.scheduler_.get_time() - network_.receive_times_.at({source, id_})};
+  }
 
  private:
   DeviceNetwork& network_;
@@ -129,10 +134,11 @@ void DeviceNetwork::run_actions() {
   }
 }
 
-// The messages that a fault has held back overtake each other.
 void DeviceNetwork::release_messages() {
-  for (Action& action : std::exchange(blocked_actions_, {}))
-    schedule_action(draw_latency(), std::move(action.run), std::move(action.is_blocked));
+  for (Action& action : std::exchange(blocked_actions_, {})) {
+    schedule_action(options_.reorders_held_messages ? draw_latency() : options_.latency,
+                    std::move(action.run), std::move(action.is_blocked));
+  }
 }
 
 Duration DeviceNetwork::draw_latency() {
@@ -147,9 +153,13 @@ bool DeviceNetwork::draw_loss() {
 }
 
 bool DeviceNetwork::is_input_blocked(DeviceId id, bool is_from_node) {
+  return get_device(id).is_paused || is_host_unreachable(id, is_from_node);
+}
+
+bool DeviceNetwork::is_host_unreachable(DeviceId id, bool is_from_node) {
   const SimulatedDevice& device = get_device(id);
   const bool is_affected = is_from_node ? device.cut.affects_nodes : device.cut.affects_devices;
-  return device.is_paused || device.is_silent || (device.cut.blocks_input && is_affected);
+  return device.is_silent || (device.cut.blocks_input && is_affected);
 }
 
 bool DeviceNetwork::is_output_blocked(DeviceId id, bool is_to_node) {
@@ -286,8 +296,13 @@ void DeviceNetwork::send_peer_message(DeviceId source, DeviceId destination,
       [this, destination, deliver = std::move(deliver)] {
         if (get_device(destination).server) deliver(*get_device(destination).server);
       },
-      [=, this] {
-        return is_output_blocked(source, false) || is_input_blocked(destination, false);
+      [=, this, is_received = false]() mutable {
+        // The kernel of a paused process still receives.
+        const bool is_in_transit =
+            is_output_blocked(source, false) || is_host_unreachable(destination, false);
+        if (!is_in_transit && !std::exchange(is_received, true))
+          receive_times_[{source, destination}] = scheduler_.get_time();
+        return is_in_transit || get_device(destination).is_paused;
       });
 }
 

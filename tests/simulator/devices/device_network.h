@@ -18,6 +18,8 @@ struct NetworkOptions {
   // Of 1,000 messages, how many are lost, and how many requests are repeated much later.
   std::uint64_t loss_permille = 0;
   std::uint64_t repetition_permille = 0;
+  // Whether the messages that a fault has held back overtake each other.
+  bool reorders_held_messages = true;
 };
 
 // Which messages a cut of one device holds back until it ends.
@@ -120,6 +122,7 @@ class DeviceNetwork {
   void deliver_request(DeviceId id, Bytes request, std::uint64_t tag, Task& sender);
   // An empty `response` fails the call.
   void send_response(std::uint64_t tag, std::vector<std::byte> response);
+  [[nodiscard]] bool is_host_unreachable(DeviceId id, bool is_from_node);
   void finish_call(std::uint64_t tag, Bytes response);
   void send_peer_request(DeviceId source, DeviceId destination, std::vector<std::byte> request);
   void send_peer_response(DeviceId source, DeviceId destination, Bytes response);
@@ -140,6 +143,8 @@ class DeviceNetwork {
   std::uint64_t last_tag_ = 0;
   // By source and destination: when the latest message between two devices arrives.
   std::map<std::pair<DeviceId, DeviceId>, Duration> arrival_times_;
+  // The same: when the destination's host has last received a message.
+  std::map<std::pair<DeviceId, DeviceId>, Duration> receive_times_;
   std::multimap<Duration, Action> actions_;
   std::vector<Action> blocked_actions_;
   bool is_stopped_ = false;

@@ -187,6 +187,8 @@ struct RunOptions {
   std::uint32_t device_count = 1;
   std::uint64_t seed_count = 8;
   const char* mutant = nullptr;
+  Duration detection_time = ShardedPoolOptions{}.detection_time;
+  bool reorders_held_messages = true;
 };
 
 inline std::vector<FailedCase> run_seeds(const Script& script, const RunOptions& options = {}) {
@@ -205,7 +207,10 @@ inline std::vector<FailedCase> run_seeds(const Script& script, const RunOptions&
         .links = {.is_remote = seed % 2 == 0 || has_devices},
         .schedule = {.round_trip = 100us},
         .device_count = options.device_count,
-        .devices = {.network = {.latency = 100us}, .is_mapped = has_devices && seed % 2 == 1}};
+        .devices = {
+            .network = {.latency = 100us, .reorders_held_messages = options.reorders_held_messages},
+            .detection_time = options.detection_time,
+            .is_mapped = has_devices && seed % 2 == 1}};
     const auto run_scenario = [&](World& world) {
       ExpiryScenario scenario(world);
       scenario.start_all_nodes();

@@ -106,6 +106,47 @@ TEST(TimeFailoverTest, ARestoredMemberContinuesByItsOwnClocks) {
   expect_no_violation(script, {.device_count = kDeviceCount, .seed_count = 4});
 }
 
+// A record with the time waits in the tail's socket for `pause_duration`. The head dies
+// `head_lifetime` after the start of that pause.
+Script make_takeover_by_paused_tail(Duration pause_duration, Duration head_lifetime = 10ms) {
+  return [=](World& world, ExpiryScenario& scenario) {
+    constexpr Duration kTimeToLive = 12s;
+    ShardedPool& devices = *world.devices;
+    while (!devices.is_settled()) world.scheduler.sleep_for(1ms);
+    scenario.put_value(0, kTimeToLive);
+    const Duration check_time = world.scheduler.get_time() + kTimeToLive + kMaxLateness + 100ms;
+    const auto chain = devices.get_map().get_chain(kRootShard);
+    devices.set_paused(chain.tail.device, true);
+    NodeProcess& writer = scenario.get_process(0);
+    world.scheduler.start_task(writer.process, "writer", [&writer] {
+      EXPECT_TRUE(writer.node->open_session().value().compute_expiry(1h));
+    });
+    world.scheduler.sleep_for(head_lifetime);
+    devices.kill_device(chain.head.device, /*is_silent=*/false);
+    scenario.crash_all_nodes();
+    world.scheduler.sleep_for(pause_duration);
+    devices.set_paused(chain.tail.device, false);
+    while (!devices.is_serving()) world.scheduler.sleep_for(1ms);
+    scenario.start_all_nodes();
+    world.scheduler.sleep_for(check_time - world.scheduler.get_time());
+    scenario.check_values(0);
+  };
+}
+
+TEST(TimeFailoverTest, PauseOfATailThatTakesOverDelaysNoExpiry) {
+  constexpr RunOptions kOptions{.device_count = 3, .seed_count = 2};
+  expect_no_violation(make_takeover_by_paused_tail(0s), kOptions);
+  expect_no_violation(make_takeover_by_paused_tail(4s), kOptions);
+}
+
+// The tail cannot be excluded meanwhile, as while etcd is unavailable. The head's probes are the
+// latest data that it receives, and its socket keeps their order.
+TEST(TimeFailoverTest, PausedTailReceivesTheTimeUntilItsHeadDies) {
+  expect_no_violation(
+      make_takeover_by_paused_tail(500ms, 2500ms),
+      {.device_count = 3, .seed_count = 2, .detection_time = 4s, .reorders_held_messages = false});
+}
+
 // The standby of a native pool polls the line. Both of the server's clocks stop after a while.
 TEST(TimeFailoverTest, AStandbyFollowsAServerWhoseUptimeStopped) {
   const auto script = [](World& world, ExpiryScenario& scenario) {

@@ -39,6 +39,10 @@ bool has_host_boot_id(const TimeLine& line, std::uint64_t host_boot_id) {
   return host_boot_id != 0 && line.host_boot_id == host_boot_id && line.has_offsets();
 }
 
+bool has_boot_id(const TimeLine& line, std::uint64_t boot_id) {
+  return boot_id != 0 && line.checked_boot_id == (boot_id ^ line.check) && line.has_offsets();
+}
+
 }  // namespace
 
 bool TimeLine::has_offsets() const { return check == compute_check(*this); }
@@ -56,8 +60,7 @@ Duration ExecutorClock::recover_uptime_offset(const TimeLine& stored) const {
   const std::optional<Duration> stored_time = decode_time(stored);
   const bool has_offsets = stored.has_offsets();
   const bool is_same_boot =
-      has_host_boot_id(stored, host_boot_id_) ||
-      (has_offsets && boot_id_ != 0 && stored.checked_boot_id == (boot_id_ ^ stored.check));
+      has_host_boot_id(stored, host_boot_id_) || has_boot_id(stored, boot_id_);
   // In this order, a delay between the two readings makes the time late.
   const Duration wall_time = runtime_->get_wall_time();
   const Duration uptime = runtime_->get_uptime();
@@ -98,10 +101,12 @@ const TimeLine& ExecutorClock::advance_time(const TimeLine& stored) {
 }
 
 // The clones of a virtual machine share its boot id, but not its uptime.
-const TimeLine& ExecutorClock::adopt_line(const TimeLine& line) {
+const TimeLine& ExecutorClock::adopt_line(const TimeLine& line, const LineArrival& arrival) {
   if (const std::optional<Duration> time = decode_time(line)) {
+    const bool shares_uptime =
+        has_host_boot_id(line, host_boot_id_) || (arrival.is_local && has_boot_id(line, boot_id_));
     update_line(
-        has_host_boot_id(line, host_boot_id_) ? line.uptime_offset : *time - runtime_->get_uptime(),
+        shares_uptime ? line.uptime_offset : *time + arrival.min_age - runtime_->get_uptime(),
         *time);
   }
   return line_;

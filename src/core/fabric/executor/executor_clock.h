@@ -5,7 +5,7 @@
 // 1. Between two results of `advance_time`, the time rises by at most the real time, whichever
 //    executors return them and whichever uptime stops. Only a wall clock can break this.
 // 2. Every result is stored in the time line before it is returned, and changes that line. A
-//    successor continues from the latest line, at an uptime that it has read after its arrival.
+//    successor continues from the latest line, at an uptime that does not precede its arrival.
 // 3. The wall clock is used only if no offset is known for this boot of this host, and the owner
 //    has not called `ignore_wall_offset`.
 #pragma once
@@ -51,6 +51,14 @@ struct TimeLine {
 };
 static_assert(sizeof(TimeLine) == kLineBytes);
 
+// What the receiver of a line knows about its arrival.
+struct LineArrival {
+  // It arrived at least this long ago.
+  Duration min_age{};
+  // Whether its writer certainly runs on this machine, and not on a clone of it.
+  bool is_local = false;
+};
+
 // One thread uses it at a time. Only the constructor makes system calls.
 class ExecutorClock {
  public:
@@ -70,9 +78,9 @@ class ExecutorClock {
   void add_outage(const TimeLine& stored, Duration duration);
   // Returns the line with the current time. The first call continues from `stored`.
   [[nodiscard]] const TimeLine& advance_time(const TimeLine& stored);
-  // Continues from a line that another executor has just written. Returns it with this host's
+  // Continues from the line that another executor has written last. Returns it with this host's
   // offsets.
-  const TimeLine& adopt_line(const TimeLine& line);
+  const TimeLine& adopt_line(const TimeLine& line, const LineArrival& arrival = {});
   // Adopts the line if it has changed since the previous call. The first one may be of any age.
   template <typename WordLoader>
   void observe_line(const WordLoader& load_word) {

@@ -42,13 +42,14 @@ std::uint64_t RecordStream::handle_acknowledgement(const Acknowledgement& acknow
   return received_count;
 }
 
-void RecordStream::handle_tick() {
+bool RecordStream::handle_tick() {
   if (std::exchange(acknowledged_count_at_tick_, acknowledged_count_) != acknowledged_count_ ||
       entries_.empty()) {
-    return;
+    return true;
   }
   std::array<std::byte, kRecordPrefixBytes> probe{};
   transmit_message(probe, {.number = acknowledged_count_ + entries_.size() + 1, .is_probe = 1});
+  return false;
 }
 
 void RecordStream::refuse_waiting_requests() {

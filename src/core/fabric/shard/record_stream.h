@@ -31,8 +31,9 @@ class RecordStream {
   // Returns the greatest `received_count` of the responses that it has sent, or 0.
   std::uint64_t handle_acknowledgement(const Acknowledgement& acknowledgement);
   // Sends a probe if no record was acknowledged since the previous call. A silent receiver thus
-  // costs no retransmission, and one that has missed a record reports that.
-  void handle_tick();
+  // costs no retransmission, and one that has missed a record reports that. Returns false
+  // after a probe.
+  [[nodiscard]] bool handle_tick();
   // Answers every waiting request with `wrong_term`.
   void refuse_waiting_requests();
   // Sends the unacknowledged records as the first of `term`. `receiver` has all earlier ones.

@@ -156,7 +156,9 @@ std::optional<std::size_t> Replica::apply_record(const Request& request,
     state_.get_record().add_items(items);
     position_ = std::max(position_, record.position);
     received_count_ = record.number;
-    if (!state_.apply_items(items, has_contents_) || !finish_record()) {
+    if (!state_.apply_items(items, has_contents_,
+                            [&] { return transport_.measure_arrival(address); }) ||
+        !finish_record()) {
       end_replica();
       return write_status(buffer, ResponseStatus::wrong_term);
     }
@@ -216,13 +218,22 @@ void Replica::detach_all_ports() noexcept {
   if (finish_record()) send_record();
 }
 
+// A tail can tell only when the latest data has arrived, so that data must have a recent time.
+void Replica::send_time_to_silent_tail() {
+  constexpr std::uint64_t kTicksPerRecord = 10;
+  if (shard_ != kRootShard || head_term_.load() == 0 || tick_count_ % kTicksPerRecord != 0) return;
+  begin_record();
+  state_.add_current_time();
+  if (state_.get_record().has_items() && finish_record()) send_record();
+}
+
 void Replica::handle_tick() {
   memory_->handle_tick();
   ReplicaLock lock(mutex_);
   if (!memory_->is_intact()) end_replica();
   if (head_term_.load() != 0) ++tick_count_;
   if (term_ != 0 && has_contents_ && !has_ended_) state_.refresh_local_time();
-  if (stream_) stream_->handle_tick();
+  if (stream_ && !stream_->handle_tick()) send_time_to_silent_tail();
   if (RACKPOOL_MUTANT(publish_term_after_serving)) publish_term(/*is_tick=*/true);
   state_.get_segments().release_next_segment(lock);
 }

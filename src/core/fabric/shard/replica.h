@@ -66,6 +66,7 @@ class Replica {
   // Sends the record, if there is a stream, and returns its number.
   std::uint64_t send_record(std::optional<DeferredResponse> response = std::nullopt);
   void continue_copy();
+  void send_time_to_silent_tail();
   // Follows each change of `head_term_` or `read_term_`, for rules 3 and 5 of direct_reader.h.
   void publish_term(bool is_tick = false);
   // Continues, starts or ends the stream to the next member of `chain`.

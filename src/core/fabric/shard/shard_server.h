@@ -107,6 +107,8 @@ class DeviceTransport {
   // `handle_peer_response`. Either may be lost, as while there is no connection. The requests for
   // one `shard` should arrive in order; any disorder costs a retransmission.
   virtual void send_peer_request(DeviceId device, ShardId shard, Bytes request) = 0;
+  // For the request of another device that the calling thread is handling.
+  [[nodiscard]] virtual LineArrival measure_arrival(const ReplyAddress& /*address*/) { return {}; }
 };
 
 // Receives an immediate response, so that a read is copied only once.

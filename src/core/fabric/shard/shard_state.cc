@@ -418,7 +418,8 @@ void ShardState::refresh_local_time() {
   executor_.refresh_time();
 }
 
-bool ShardState::apply_items(Bytes items, bool& has_end_of_copy) {
+bool ShardState::apply_items(Bytes items, bool& has_end_of_copy,
+                             const std::function<LineArrival()>& measure_arrival) {
   DirectMemory memory(device_);
   for (WireReader headers(items); !headers.get_rest().empty();) {
     const auto item = headers.read_value<ItemHeader>();
@@ -440,8 +441,10 @@ bool ShardState::apply_items(Bytes items, bool& has_end_of_copy) {
                item.kind == ItemKind::lines && item.size == kLineBytes &&
                item.offset == clock.get_line_offset() &&
                !(RACKPOOL_MUTANT(keep_tail_offset) && clock.is_running())) {
-      memory.store_lines(
-          {item.offset, clock.adopt_line(contents.read_value<TimeLine>()).get_bytes()});
+      // The record for a joiner also gets the line, which is then current.
+      executor_.get_memory().store_lines(
+          {item.offset,
+           clock.adopt_line(contents.read_value<TimeLine>(), measure_arrival()).get_bytes()});
     } else if (item.kind == ItemKind::lines && device_.is_line_range(item.offset, item.size)) {
       memory.store_lines({item.offset, contents.get_rest()});
       // A copy also has the lines of a segment's earlier use.

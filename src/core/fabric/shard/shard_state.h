@@ -73,9 +73,12 @@ class ShardState {
   // The time line is the only part of the memory in which the members differ: each has its own
   // host's offsets, from which it continues as the head or after a restart. This adds no record.
   void refresh_local_time();
+  // For the root's head. Adds the current time to the record, if the pool has one.
+  void add_current_time() { executor_.refresh_time(); }
 
-  // For a tail. Returns false if `items` are malformed.
-  [[nodiscard]] bool apply_items(Bytes items, bool& has_end_of_copy);
+  // For a tail. Returns false if `items` are malformed. It calls `measure_arrival` for a time line.
+  [[nodiscard]] bool apply_items(Bytes items, bool& has_end_of_copy,
+                                 const std::function<LineArrival()>& measure_arrival);
 
  private:
   struct CopyPosition {

@@ -39,6 +39,16 @@ void configure_accepted_socket(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
 }
 
+// The kernel counts in jiffies, whose update can be late on a busy virtual machine.
+Duration measure_min_silence(int socket) {
+  constexpr Duration kMaxJiffiesLag = std::chrono::milliseconds(250);
+  tcp_info information{};
+  socklen_t size = sizeof information;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &information, &size);
+  return std::max(std::chrono::milliseconds(information.tcpi_last_data_recv) - kMaxJiffiesLag,
+                  Duration::zero());
+}
+
 std::size_t check_transfer(ssize_t result, SystemError& error) {
   error.assign(result < 0 ? errno : 0, boost::system::system_category());
   if (result == 0) error = asio::error::eof;

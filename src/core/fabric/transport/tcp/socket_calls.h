@@ -16,6 +16,9 @@ namespace rackpool::tcp {
 [[nodiscard]] SystemError get_connect_error(int socket);
 // Disables Nagle's algorithm, and closes the connection of a machine that has fallen silent.
 void configure_accepted_socket(int socket);
+// Returns a lower bound of the time since this host has last received data for `socket`, whether or
+// not the process has read it.
+[[nodiscard]] Duration measure_min_silence(int socket);
 
 // Returns the size in `result`, which is that of a `recv` or `send` of at least one byte, and sets
 // or clears `error`.
