@@ -145,6 +145,26 @@ TEST_F(LazyStartTest, RestartedNodeReopensItsChainAndResumesTheFill) {
   EXPECT_THAT(verify_refetched_files(*chain, layer_), IsOk());
 }
 
+TEST_F(LazyStartTest, StartAfterAKeyChangeIgnoresThePendingTreeOfTheOldSigner) {
+  start_rack(1);
+  const auto reference = push_app();
+  hold_blob(layer_.digest);
+  const Digest provisional_id = start_image(0, reference).value().get_chain_id();
+  options_.signer_keys = {};
+  ASSERT_THAT(
+      options_.signer_keys.add_keys(registry_.get_host(),
+                                    "-----BEGIN PUBLIC KEY-----\n"
+                                    "MCowBQYDK2VwAyEAhDuEqrpaEzEf+4QdmSOoWie8IwyEUSrRp3pPBFlOmnA=\n"
+                                    "-----END PUBLIC KEY-----\n"),
+      IsOk());
+  restart_store(0);
+  ASSERT_THAT(get_store().open_chain("a", provisional_id), IsOk());
+  auto start = std::async(std::launch::async, [&] { return start_image(0, reference); });
+  EXPECT_EQ(start.wait_for(1s), std::future_status::timeout);
+  release_blobs();
+  EXPECT_EQ(start.get().value().get_chain_id(), layer_.diff_id);
+}
+
 TEST_F(LazyStartTest, RestartedNodeFillsAnImageThatNobodyOpens) {
   start_rack(1);
   const auto reference = push_app();

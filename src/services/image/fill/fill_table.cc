@@ -80,7 +80,11 @@ FillTable::Plan FillTable::find_running_fill(const ImageRecord& record) {
     const ImageRecord& other = *entry.fill->get_record();
     if (other.tenant == record.tenant && other.manifest_digest == record.manifest_digest &&
         other.reference.repository == record.reference.repository &&
-        entry.fill->get_verdict() == Fill::Verdict::pending) {
+        entry.fill->get_verdict() == Fill::Verdict::pending &&
+        // The fill can be that of an earlier process, which had other keys.
+        verify_statement(other.start_index_statement, other.start_index_signature,
+                         context_.options.signer_keys, other.reference.repository,
+                         other.manifest_digest)) {
       return {entry.fill, context_.catalog.get_leases().acquire_guard({key.first, key.second})};
     }
   }
