@@ -290,6 +290,8 @@ uninstall_host() {
     return
   fi
   check_host crictl
+  # The taint service keeps its own file, in case the removal is refused.
+  KUBECONFIG=$root/uninstall.kubeconfig
   write_kubeconfig
   [[ $(kubectl get node "$NODE_NAME" --output='jsonpath={.spec.unschedulable}') == true ]] ||
     exit_with_error "the node $NODE_NAME is schedulable; drain it first"

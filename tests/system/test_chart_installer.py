@@ -1,4 +1,4 @@
-"""Which images the chart's installer removes. tests/kubernetes runs the whole installer."""
+"""Single steps of the chart's installer. tests/kubernetes runs the whole installer."""
 
 import re
 import subprocess
@@ -13,11 +13,15 @@ from rack_driver import SOURCE_DIRECTORY, needs_root
 LOCAL_TAG = "registry.invalid/pause:1"
 
 
+def read_installer_functions():
+    script = (SOURCE_DIRECTORY / "packaging/kubernetes/rackpool-host.sh").read_text()
+    return script[:script.rindex("case ${1:-} in")]
+
+
 def run_installer_functions(containerd, commands):
     """Runs the shell text `commands` against `containerd`, which stands for the host's service."""
-    script = (SOURCE_DIRECTORY / "packaging/kubernetes/rackpool-host.sh").read_text()
     return subprocess.run(
-        ["bash", "-c", f"""{script[:script.rindex("case ${1:-} in")]}
+        ["bash", "-c", f"""{read_installer_functions()}
             root={containerd.directory}/installer
             containerd_config={containerd.directory}/config.toml
             get_main_pid() {{ echo {containerd.process.pid}; }}
@@ -96,3 +100,18 @@ def test_installer_keeps_an_imported_image_with_a_digest_name(cluster, tmp_path)
     assert any(name.startswith("registry.invalid/pause@") for name in names)
     assert run_installer_functions(containerd, "remove_pulled_images").returncode == 0
     assert set(names) <= set(containerd.run_ctr("images", "list", "--quiet").split())
+
+
+def test_refused_removal_keeps_the_kubeconfig_of_the_taint_service(tmp_path):
+    (tmp_path / "state").mkdir()
+    (tmp_path / "kubeconfig").write_text("installed")
+    script = read_installer_functions().replace("root=/opt/rackpool", f"root={tmp_path}")
+    result = subprocess.run(
+        ["bash", "-c", f"""{script}
+            POD_UID=job API_SERVER=server NODE_NAME=node
+            check_host() {{ :; }}
+            get_kubelet_flag() {{ :; }}
+            kubectl() {{ grep /pods/job/ "$KUBECONFIG" >&2; }}
+            uninstall_host"""], stderr=subprocess.PIPE, text=True)
+    assert "/pods/job/" in result.stderr and "drain it first" in result.stderr
+    assert (tmp_path / "kubeconfig").read_text() == "installed"
