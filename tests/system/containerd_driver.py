@@ -128,7 +128,7 @@ class Containerd:
         self.snapshotter = "rackpool" if snapshotter_socket else "overlayfs"
         config = (self.directory / "base.toml").read_text()
         if snapshotter_socket:
-            node_directory = Path(snapshotter_socket).parent
+            node_directory = Path(snapshotter_socket).parent.resolve()
             config = subprocess.check_output(
                 [str(RACKPOOL), "containerd-config", f"--rack={node_directory.parents[1]}",
                  f"--node={node_directory.name}", f"--merge={self.directory}/base.toml"],

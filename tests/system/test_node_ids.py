@@ -2,12 +2,16 @@
 
 import json
 import shutil
+from contextlib import closing
 
 import pytest
 
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, run_shell)
-from expected_failures import expect_promise, mark_known_issue
+from containerd_driver import Containerd
+from containerd_fixtures import POOL_LAYERS, SLEEP
+from expected_failures import expect_promise
+from image_builder import build_image, list_program_entries
 from rack_driver import EXIT_FULL, EXIT_OTHER, wait_until
 
 
@@ -135,7 +139,6 @@ def test_host_keeps_its_socket_after_a_new_host_joins_an_empty_pool(create_rack,
     host.assert_removed()
 
 
-@mark_known_issue("`down` deletes the link that names the directory of the automatic id.")
 def test_host_keeps_its_socket_after_down(create_rack, pool):
     host = create_rack()
     socket = host.get_node_status(start_node(host, pool))["snapshotter_socket"]
@@ -143,6 +146,24 @@ def test_host_keeps_its_socket_after_down(create_rack, pool):
     assert start_node(create_rack(), pool) == 0
     new_socket = host.get_node_status(start_node(host, pool))["snapshotter_socket"]
     expect_promise(new_socket == socket, f"the socket has moved from {socket} to {new_socket}")
+
+
+@requires_containers
+def test_containerd_starts_pods_with_its_old_settings_after_down(create_rack, pool, registry):
+    host = create_rack()
+    directory = host.directory.parent / "containerd"
+    pool.settings.write_text(pool.settings.read_text() + "\n[snapshotter]\n"
+                             f'containerd_socket = "{directory}/containerd.sock"\n')
+    socket = host.get_node_status(start_node(host, pool))["snapshotter_socket"]
+    sandbox_image = registry.push_image(
+        "pause", build_image([list_program_entries("sleep")], {"Cmd": SLEEP}))
+    with closing(Containerd(directory, sandbox_image, socket, version="1.7")) as containerd:
+        containerd.stop_process()
+        host.run_command("down", reap_timeout=0)
+        assert (start_node(create_rack(), pool), start_node(host, pool)) == (0, 1)
+        containerd.start_process()
+        containerd.run_pod()
+        assert host.get_metrics(1)[POOL_LAYERS] == 1
 
 
 @requires_containers

@@ -5,6 +5,7 @@
 #include "services/daemon/client.h"
 #include "tools/cli/command.h"
 #include "tools/rack/containerd_config.h"
+#include "tools/rack/node_id.h"
 
 namespace rackpool::cli {
 namespace {
@@ -28,7 +29,7 @@ class ContainerdConfigCommand : public Command {
     // The default directory may be a link under /run, which a reboot removes.
     const daemon::RackLayout rack{std::filesystem::weakly_canonical(options.rack_directory)};
     if (is_for_kubelet_) {
-      std::cout << rack::format_kubelet_config(rack.get_node(options.node_id));
+      std::cout << rack::format_kubelet_config(rack::get_stable_node_layout(rack, options.node_id));
       return 0;
     }
     RACKPOOL_ASSIGN(version, version_text_.empty() ? rack::query_containerd_version()

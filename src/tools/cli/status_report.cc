@@ -10,6 +10,7 @@
 #include "services/daemon/pool_status.h"
 #include "services/support/files.h"
 #include "tools/cli/table.h"
+#include "tools/rack/node_id.h"
 #include "tools/rack/process.h"
 
 namespace rackpool::cli {
@@ -40,7 +41,9 @@ Json make_node_json(const daemon::RackLayout& rack, const NodeStatus& node) {
           {"host", get_host_json(node.host, layout)},
           {"incarnation", node.incarnation},
           {"pid", get_process_id_json(layout)},
-          {"snapshotter_socket", is_local ? Json(layout.get_snapshotter_socket()) : Json()},
+          {"snapshotter_socket",
+           is_local ? Json(rack::get_stable_node_layout(rack, node.id).get_snapshotter_socket())
+                    : Json()},
           {"metrics_address", metrics_address ? Json(*metrics_address) : Json()},
           {"gateway_address", gateway_address ? Json(*gateway_address) : Json()},
           {"is_revoked", node.is_revoked},

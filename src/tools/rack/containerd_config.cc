@@ -17,6 +17,7 @@
 #include "services/registry/text.h"
 #include "services/support/files.h"
 #include "tools/rack/containerd_registries.h"
+#include "tools/rack/node_id.h"
 
 namespace rackpool::rack {
 namespace {
@@ -247,7 +248,7 @@ Result<ContainerdVersion> query_containerd_version() {
 
 Result<std::string> format_containerd_config(const daemon::RackLayout& rack, NodeId node_id,
                                              ContainerdVersion version, const fs::path& base_file) {
-  const ProcessLayout node = rack.get_node(node_id);
+  const ProcessLayout node = get_stable_node_layout(rack, node_id);
   const std::string socket_path = node.get_snapshotter_socket();
   if (socket_path.size() >= sizeof sockaddr_un::sun_path ||
       socket_path.find_first_of(",:\\") != std::string::npos) {

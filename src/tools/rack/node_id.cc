@@ -52,12 +52,28 @@ Result<NodeId> claim_automatic_id(const daemon::RackLayout& rack, const PoolLoca
   return node_id;
 }
 
+// The name is short because of the socket's path limit, and hidden so that `nodes/*` lists each
+// node once.
+std::filesystem::path get_stable_node_link(const daemon::RackLayout& rack) {
+  return rack.get_nodes_directory() / ".auto";
+}
+
+daemon::ProcessLayout get_stable_node_layout(const daemon::RackLayout& rack, NodeId node_id) {
+  daemon::ProcessLayout layout = rack.get_node(node_id);
+  const std::filesystem::path link = get_stable_node_link(rack);
+  if (std::error_code error; read_symlink(link, error) == layout.directory.filename())
+    layout.directory = link;
+  return layout;
+}
+
 Status assign_automatic_directory(const daemon::RackLayout& rack, NodeId node_id,
                                   NodeId previous_id) {
   const std::optional<daemon::AutomaticDirectory> stored = rack.load_automatic_directory();
-  if (stored && stored->node_id == node_id) return {};
   const auto [current_id, directory_number] = stored.value_or(
       daemon::AutomaticDirectory{previous_id, static_cast<std::uint32_t>(previous_id)});
+  // A full disk must not prevent a restart, and the next start repeats this.
+  std::ignore = update_link(rack, get_stable_node_link(rack), std::to_string(directory_number));
+  if (stored && stored->node_id == node_id) return {};
   const bool is_changed = current_id != node_id;
   for (const NodeId id : {current_id, node_id, NodeId{directory_number}}) {
     if (is_changed) RACKPOOL_TRY(check_not_running(rack.get_node(id), daemon::describe_node(id)));

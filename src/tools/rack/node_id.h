@@ -28,6 +28,13 @@ void record_explicit_id(const daemon::RackLayout& rack, NodeId node_id);
 // Lets a node with the explicit `node_id` have the directory of that name, unless that is in use.
 void release_automatic_directory(const daemon::RackLayout& rack, NodeId node_id);
 
+// A symbolic link to the directory of the node without `node.id`. Its path survives the change of
+// that directory after `down`.
+[[nodiscard]] std::filesystem::path get_stable_node_link(const daemon::RackLayout& rack);
+// Returns the node's paths for containerd's settings: through that link, if it names the node.
+[[nodiscard]] daemon::ProcessLayout get_stable_node_layout(const daemon::RackLayout& rack,
+                                                           NodeId node_id);
+
 // Undoes `claim_automatic_id` for a node that has failed to start, if the pool can be reached.
 void release_own_id(const PoolLocation& location, NodeId node_id);
 

@@ -22,6 +22,7 @@
 #include "tools/rack/device_identity.h"
 #include "tools/rack/device_memory.h"
 #include "tools/rack/memory_pool.h"
+#include "tools/rack/node_id.h"
 
 namespace rackpool::rack {
 namespace {
@@ -243,10 +244,10 @@ Status create_process_files(const daemon::ProcessLayout& process,
 }
 
 std::vector<fs::path> list_location_entries(const RackLayout& rack) {
-  std::vector<fs::path> paths{rack.get_nodes_directory() / kDurabilityName,
-                              rack.get_nodes_directory() / kBootName,
-                              rack.get_nodes_directory() / kIdentityName, rack.get_host_file(),
-                              rack.get_automatic_directory_link()};
+  std::vector<fs::path> paths{
+      rack.get_nodes_directory() / kDurabilityName, rack.get_nodes_directory() / kBootName,
+      rack.get_nodes_directory() / kIdentityName,   rack.get_host_file(),
+      rack.get_automatic_directory_link(),          get_stable_node_link(rack)};
   for (const char* name : {kPoolName, kCredentialsName, kAddressName})
     paths.insert(paths.end(), {rack.get_nodes_directory() / name, rack.directory / name});
   return paths;
@@ -441,8 +442,10 @@ Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool kee
   ::unlink(rack.get_reserve_file().c_str());
   if (!keeps_pool) ::unlink(rack.get_host_file().c_str());
   if (!keeps_pool) ::unlink((rack.directory / kDeviceListPath).c_str());
-  if (!keeps_pool && !has_kept_snapshots(rack))
+  if (!keeps_pool && !has_kept_snapshots(rack)) {
     ::unlink(rack.get_automatic_directory_link().c_str());
+    ::unlink(get_stable_node_link(rack).c_str());
+  }
   remove_temporary_files(rack.get_nodes_directory());
   ::rename(rack.get_marker_file().c_str(), rack.get_stopped_marker_file().c_str());
   if (!keeps_pool && !has_kept_snapshots(rack) && load_saved_device_maps(rack).empty())
