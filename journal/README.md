@@ -680,6 +680,9 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [The taint service's user could change more than its taint](bugs/taint-user-permissions.md)
 - [After the pool starts empty, one new host stops the pods of all other hosts](bugs/changed-node-id-breaks-containerd.md)
 - [The secret of a removed, lazily started image stayed on the node](bugs/confirmed-tree-kept-a-secret.md)
+- [After `down`, another automatic id moved containerd's socket](bugs/down-moved-containerds-socket.md)
+- [A new start used the unverified tree of a replaced signer](bugs/replaced-signer-kept-its-pending-tree.md)
+- [A refused removal replaced the taint service's kubeconfig](bugs/refused-removal-replaced-the-kubeconfig.md)
 - [A rejected claim blocked the real image outside the proxy](bugs/rejected-claim-blocked-the-real-image.md)
 - [The installer deletes a retagged sandbox image, and no pod starts afterwards](bugs/installer-removes-a-retagged-sandbox-image.md)
 - [A container of a lazily pulled image lost its writable layer after `down`](bugs/lazy-snapshot-unusable-after-down.md)

@@ -48,10 +48,12 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 - Not examined: the gateway's undocumented conditions.
 
 **Images and Kubernetes**
-- One lost shard may reject a correct start index, if another shard accepts the mark.
+- Refuted from the code: a lost shard rejects no correct start index. A rejection takes two `corrupt` attempts in a row, and once a node's map has a lost shard,
+  `PoolAccess` runs no operation, and reports the pool as degraded.
+- After a signer's key is replaced, a pod that starts without a pull still uses that signer's unverified tree.
 - The installer still removes a local tag in a pulled repository, and an import with a `NAME@DIGEST` name whose archive has containerd's source annotation.
 - With `AlwaysPullImages`, an upgrade with wrong registry settings passes the installer's health check, and its repair pod cannot be pulled.
-- `uninstall_host` rewrites the taint service's kubeconfig before its drain check. A node that has moved to another release keeps getting the first release's removal jobs.
+- A node that has moved to another release keeps getting the first release's removal jobs.
 - containerd's forwarded pull does not use a mirror that only the node's settings name, even with `fall_back_to_registry = false`.
 - An HTTP proxy's 403 or 407 for `CONNECT` counts as a registry outage.
 - Not examined: a full disk that hides a wrong start index (needs a forged one), "invalid" outliving "rejected" (needs the eviction of one page), other losses of a provisional record, and three earlier leads that only delay or refuse a start.
