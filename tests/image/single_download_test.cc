@@ -118,6 +118,23 @@ TEST_F(SingleDownloadTest, ForRepositoriesThatShareALayerAndStartTogether) {
   EXPECT_NEAR(registry_.take_layer_bytes(), layer_.blob.size(), 100);
 }
 
+TEST_F(SingleDownloadTest, ForAnotherRepositoryWhileTheLoadPausesForLessThanTenSeconds) {
+  start_rack(2);
+  const auto is_paused = std::make_shared<std::atomic<bool>>();
+  registry_.set_layer_hook([is_paused](const MockRequest&, MockResponse& response) {
+    response.before_chunk = [is_paused] {
+      if (!is_paused->exchange(true)) std::this_thread::sleep_for(4s);
+      return true;
+    };
+  });
+  const auto other_reference = registry_.push_image("other", {layer_});
+  auto first = std::async(std::launch::async, [&] { return start_image(0, reference_); });
+  EXPECT_TRUE(wait_until([&] { return is_paused->load(); }));
+  EXPECT_THAT(start_image(1, other_reference, "b"), IsOk());
+  EXPECT_THAT(first.get(), IsOk());
+  EXPECT_NEAR(registry_.take_layer_bytes(), layer_.blob.size(), 100);
+}
+
 TEST_F(SingleDownloadTest, AccessToLayersOfAnotherRepositoryIsCheckedConcurrently) {
   constexpr std::size_t kLayerCount = 20;
   start_rack(1);

@@ -29,8 +29,9 @@ constexpr unsigned kMinRemoteBatchCount = 4;
 constexpr Duration kMinSlowRoundTrip = 1ms;
 constexpr Duration kLoaderDelayPerBlobByte = 1ns;
 constexpr Duration kMaxLoaderDelay = 250ms;
-// How long a load from another repository may make no progress before a waiter uses its own.
-constexpr Duration kSourceStallTimeout = 3s;
+// How long a load from another repository may make no progress before a waiter uses its own,
+// even with a longer StoreOptions::stall_timeout.
+constexpr Duration kSourceStallTimeout = 10s;
 // A load for a start renews its protection at every kRenewalPeriod-th progress report.
 constexpr unsigned kRenewalPeriod = 10;
 
