@@ -12,4 +12,4 @@ Giving every such host the directory `nodes/0` lost: it would move the documente
 **Cost.** The path is up to 4 bytes longer. Settings from 0.3.0 keep working, but gain the fix only once they are generated again; the chart does that, and restarts containerd and the kubelet once.
 A host that gets a `node.id` after `down` needs new settings, even for its earlier id.
 
-**Tests:** `test_host_keeps_its_socket_after_down` and `test_containerd_starts_pods_with_its_old_settings_after_down`. No kubelet has run with the link.
+**Tests:** `test_host_keeps_its_socket_after_down` and `test_containerd_starts_pods_with_its_old_settings_after_down`. `test_node_is_installed_upgraded_and_returned_to_overlayfs` passes with a real kubelet; an upgrade of the chart from 0.3.0 was not run.

@@ -17,4 +17,4 @@ local sandbox tag, the installer refuses before any change.
 
 **What remains.** A local tag in the pulled repository itself cannot be told from a pulled one. An import keeps the label if its archive has it as an annotation.
 
-**Tests:** `test_chart_installer.py` runs those functions against containerd. The whole installer was not run again with a kubelet.
+**Tests:** `test_chart_installer.py` runs those functions against containerd. The whole installer has run with a kubelet, but without a local tag.
