@@ -13,6 +13,9 @@ time to live of 10 s.
 
 **Fix.** Each tenant's `WatchRenewer` has a thread and a session of its own, from the first watch of an absent key on. A batch that fails no longer ends the pass,
 and a pass that a fence ends is repeated after 100 ms instead of 1 s. A connection's renewals stop at its `EXEC`, with which they would conflict.
+A second renewer has each client's watches beyond its first 256, and a batch has 1,024 keys. With one thread, another client's 20,000 watches on a link delayed by 20 ms
+made a single watch expire in 3 of 3 runs, beside a real-time process that took half of the cores. Two interleaved passes on that thread still failed 5 of 8, because one
+batch of the overdue watches took 7 to 13 s. Watches beyond a client's first 256 are still lost if their tenant's pass takes over 7 s.
 The renewer shares the client's copy of each key: a second, lasting copy exceeded the memory cap of `test_most_and_longest_keys_are_watched_read_and_erased`.
 
 `test_open_watches_outlast_the_time_to_live_at_a_full_quota_and_in_a_failover` once lost a watch at 40% steal time. It passed 9 of 9 runs before this fix, beside

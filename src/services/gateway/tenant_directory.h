@@ -28,7 +28,10 @@ struct Tenant {
   const std::string name;
   TenantShare connections;
   TenantShare buffer_bytes;
+  // The first has up to kWatchBatchSize watches of each client, and the second the rest. So no
+  // client loses its few watches to another's many.
   WatchRenewer watch_renewer{name};
+  WatchRenewer bulk_watch_renewer{name};
 };
 
 // Thread-safe. It must outlive its tenants.

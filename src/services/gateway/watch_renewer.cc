@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr Duration kPassInterval = 1s;
 // After a pass that has failed or taken longer.
 constexpr Duration kMinPassPause = 100ms;
+// A `put_batch` over TCP has this many writes in one group of round trips.
+constexpr std::size_t kMaxBatchSize = 4 * kWatchBatchSize;
 
 // The watches of one `renew_placeholders`.
 class RenewalBatch {
@@ -26,7 +28,7 @@ class RenewalBatch {
       return watch.has_placeholder() && entry != ids_.end() &&
              entry->second != watch.version.sequence;
     };
-    if (watches_.size() + group->watches.size() > kWatchBatchSize ||
+    if (watches_.size() + group->watches.size() > kMaxBatchSize ||
         std::ranges::any_of(group->watches, has_other_id))
       return false;
     groups_.push_back(group);

@@ -170,8 +170,10 @@ void record_watches(Client& client, TenantStore& store, std::span<const WatchUpd
     client.watched_bytes += key.size() + kWatchOverheadBytes;
   }
   client.watched_bytes += kGroupOverheadBytes;
-  if (std::ranges::any_of(group->watches, &WatchGroup::Watch::has_placeholder))
-    store.get_tenant().watch_renewer.add_group(store.get_node(), group);
+  if (std::ranges::none_of(group->watches, &WatchGroup::Watch::has_placeholder)) return;
+  Tenant& tenant = store.get_tenant();
+  (client.watched_keys.size() <= kWatchBatchSize ? tenant.watch_renewer : tenant.bulk_watch_renewer)
+      .add_group(store.get_node(), group);
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ void release_watches(Client& client, TenantStore& store);
 // Releases the watches. If there were any, `has_watch_changed` is true until `release_watches`.
 void cancel_watches(Client& client, TenantStore& store);
 
-// Extends the placeholders of at most kWatchBatchSize `watches`, whose keys are distinct, if they
+// Extends the placeholders of `watches`, whose keys are distinct, if they
 // expire soon. It never restores one that has been replaced or has expired.
 [[nodiscard]] Status renew_placeholders(Session& session, std::string_view tenant,
                                         std::span<const WatchGroup::Watch* const> watches);
