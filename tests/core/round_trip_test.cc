@@ -23,6 +23,8 @@ class RoundTripTest : public RackFixture {
     for (std::uint32_t id = 1; id <= 3; ++id) {
       Node node = join_node(id);
       Session session = get_or_throw(node.open_session());
+      // It would close the segment whenever this thread is delayed between two puts.
+      get_member(session).sealing.stop();
       for (std::size_t index = id - 1; index < kValueCount; index += 3) {
         get_or_throw(
             session.put({"tenant", std::to_string(index)}, to_bytes(make_value(index, 8))));

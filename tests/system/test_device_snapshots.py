@@ -10,7 +10,8 @@ import time
 import pytest
 
 import test_missing_pool
-from device_fixtures import inject_device_fault, wait_for_repair
+from device_fixtures import get_status, inject_device_fault, wait_for_repair
+from expected_failures import expect_promise, mark_known_issue
 from rack_driver import EXIT_CORRUPT, EXIT_OTHER, RACKPOOL, Rack, needs_root, wait_until
 from stored_files import copy_file
 from test_kept_pool import keep_pool, list_session_pids, log_out, needs_strace, run_as_root
@@ -80,10 +81,13 @@ def test_down_stops_no_device_with_deleted_files_on_a_full_disk(unprivileged_rac
     assert_restarts(rack, pool_size="640MiB")
 
 
-def test_restart_keeps_the_values_after_a_logout(unprivileged_rack):
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_restart_keeps_the_values_after_a_logout(unprivileged_rack, is_paused):
     rack, machine = unprivileged_rack
     save_value(rack)
     remove_files_of_running_devices(machine)
+    if is_paused:
+        inject_device_fault(rack, "pause", 1)
     rack.run_command("fault", "restart", "--pool")
     assert wait_until(lambda: rack.run_command("get", "key", check=False).stdout, 60) == b"saved"
 
@@ -98,6 +102,22 @@ def test_failed_device_is_repaired_after_a_logout(unprivileged_rack):
     keep_pool(rack)
     log_out(machine)
     assert_restarts(rack, devices=4)
+
+
+@mark_known_issue("S24")
+def test_failed_device_of_a_file_pool_is_repaired_after_a_logout(unprivileged_rack):
+    def has_two_copies():
+        status = get_status(rack)
+        return status["devices"][1]["replica_count"] == 0 and status["pool"]["has_two_copies"]
+
+    rack, machine = unprivileged_rack
+    save_value(rack, devices=4, transport="file")
+    wait_for_repair(rack, 4)
+    remove_files_of_running_devices(machine)
+    inject_device_fault(rack, "kill", 1)
+    wait_until(lambda: "cannot add a replica" in rack.read_all_logs() or has_two_copies())
+    assert rack.get_value("key") == b"saved"
+    expect_promise(has_two_copies(), "the devices can create no replica")
 
 
 def copy_rack(rack, *program):

@@ -94,7 +94,8 @@ def test_each_fault_kind_is_fenced_and_counted(tmp_path, flags):
     # Three of five nodes are offered no load for at least 2.5 of 4.5 s. They rejoin at any speed,
     # and the lookups that they then make must count as offered.
     index = report["index"]
-    assert max(index["lookups_per_s"] / 1.02, 20000 * 2 / 5) <= index["offered_lookups_per_s"]
+    assert index["lookups_per_s"] / 1.02 <= index["offered_lookups_per_s"]
+    assert index["offered_lookups_per_s"] > 20000 * (2 * 4.5 + 3 * 0.5) / (5 * 4.5) * 1.01
     assert index["offered_lookups_per_s"] <= 20000 * 2 / 3 * 1.15
 
 

@@ -143,6 +143,9 @@ void IndexReader::describe_failures() {
   if (header.has_expiry) [[unlikely]] {
     lookup.result->expiry = header.get_expiry(object.data());
     has_found_expiry_ = true;
+    // A tombstone has the earliest possible time, and always reads as absent.
+    if (header.is_atomic && to_integer(lookup.result->expiry) > 1)
+      trace_.earliest_expiry = std::min(trace_.earliest_expiry, lookup.result->expiry);
   }
   trace_.digest += identity * header.is_atomic;
   trace_.total_digest += identity;

@@ -37,6 +37,8 @@ struct TransactionTrace {
   std::uint64_t digest = 0;
   // The same for all found versions.
   std::uint64_t total_digest = 0;
+  // Of the found versions that transactions have published, and that expire.
+  ExpiryTime earliest_expiry{UINT64_MAX};
   // A slot that held the marker of a pending transaction.
   std::optional<PoolOffset> pending_slot;
   // Loaded after the last slot.

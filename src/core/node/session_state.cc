@@ -295,7 +295,7 @@ Status SessionState::read_unexpired_batch(std::span<Lookup> lookups) {
   Status status = read_batch(lookups);
   if (reader_.take_found_expiry() && status) [[unlikely]] {
     status = erase_expired_values(lookups, [&] { return read_batch(lookups); });
-    if (status && !is_read_only()) status = hide_expired_publishes(lookups);
+    if (status && !is_read_only()) status = repeat_after_atomic_expiry(lookups);
     hide_placeholders(lookups);
   }
   return status;
@@ -308,42 +308,25 @@ Status SessionState::get_snapshot(std::span<Lookup> lookups) {
 }
 
 // Other calls erase the values of an atomic publish one by one once they have expired. So a pass
-// that misses one must hide the others, by a time from after that pass.
-Status SessionState::hide_expired_publishes(std::span<Lookup> lookups) {
+// that misses a key must have no atomic version that had expired at its end.
+Status SessionState::repeat_after_atomic_expiry(std::span<Lookup> lookups) {
+  constexpr int kMaxRepetitionCount = 2;
   const auto is_absent = [](const Lookup& lookup) {
     return has_error(lookup.result, ErrorCode::not_found);
   };
-  for (RetryLimit limit(member_->runtime, member_->layout, sections_);
-       reader_.get_trace().digest != 0 && std::ranges::any_of(lookups, is_absent);) {
-    const Result<bool> is_hidden =
-        member_->clock.confirm_expiries(lookups, get_expiry).and_then([&](ExpiryTime time) {
-          return hide_expired_values(lookups, time);
-        });
-    if (is_hidden && *is_hidden) return {};
-    if (!is_hidden || !limit.allows_retry()) return end_lookups(lookups, /*is_complete=*/false);
+  for (int count = 0;; ++count) {
+    const ExpiryTime expiry = reader_.get_trace().earliest_expiry;
+    if (expiry == kNoExpiry || std::ranges::none_of(lookups, is_absent)) return {};
+    const std::optional<bool> has_expired = member_->clock.has_expired(expiry);
+    if (has_expired != true)
+      return member_->port.is_attached() ? Status() : end_lookups(lookups, true);
     clear_outputs(lookups);
+    // Such versions keep expiring during each pass.
+    if (count == kMaxRepetitionCount) return get_snapshot_with_placeholders(lookups);
     RACKPOOL_TRY(read_batch(lookups));
     std::ignore = reader_.take_found_expiry();
     RACKPOOL_TRY(erase_expired_values(lookups, [&] { return read_batch(lookups); }));
   }
-  return {};
-}
-
-Result<bool> SessionState::hide_expired_values(std::span<Lookup> lookups, ExpiryTime time) {
-  std::vector<Lookup> expired_lookups;
-  for (const Lookup& lookup : lookups) {
-    if (has_expired_at(lookup, time)) expired_lookups.push_back({lookup.key});
-  }
-  if (expired_lookups.empty()) return true;
-  // This erases them, unless a write that had checked the expiry in time has replaced one.
-  RACKPOOL_TRY(look_up_with_placeholders(expired_lookups));
-  for (const Lookup& lookup : expired_lookups) {
-    if (lookup.result) return false;
-    if (!has_error(lookup.result, ErrorCode::not_found))
-      return tl::unexpected(lookup.result.error());
-  }
-  hide_values_until(lookups, time);
-  return true;
 }
 
 Result<ExpiryTime> SessionState::request_time_if_due(ExpiryTime expiry) {

@@ -47,12 +47,9 @@ class SessionState : public ProcessLocalState<SessionState> {
   // Erases each key whose value has expired, for a read. It does not finish the asynchronous puts,
   // which may wait for space. In a read-only pool it succeeds without effect.
   [[nodiscard]] Status erase_expired_keys(std::span<const Key> keys);
-  [[nodiscard]] Status hide_expired_publishes(std::span<Lookup> lookups);
-  // Erases and hides the values that had expired at `time`, which the pool has reached. Returns
-  // false, with `lookups` unchanged, if one of those keys has a value again.
-  [[nodiscard]] Result<bool> hide_expired_values(std::span<Lookup> lookups, ExpiryTime time);
-  // The same for `reached_time`, or for well before the latest pass over `lookups` if that is
-  // later. It also returns false if another call has erased one.
+  [[nodiscard]] Status repeat_after_atomic_expiry(std::span<Lookup> lookups);
+  // Erases and hides the values that had expired at `reached_time`, or well before the latest pass
+  // over `lookups`. Returns false, with `lookups` unchanged, if another call has changed one.
   [[nodiscard]] Result<bool> hide_overdue_values(std::span<Lookup> lookups,
                                                  ExpiryTime reached_time);
   // Returns the pool's time, or `never` without a request if that has not reached `expiry`.

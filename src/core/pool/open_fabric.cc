@@ -28,7 +28,8 @@ Result<std::shared_ptr<Fabric>> open_remote_devices(const PoolLocation& location
     return tcp::open_device_fabric(split_list(location.address), location.credentials_directory);
   const std::vector<std::string> addresses = split_list(recorded_list);
   return tcp::open_device_fabric(
-      addresses, location.credentials_directory, [&](const ShardMap& map) -> Status {
+      addresses, location.credentials_directory,
+      [&](const ShardMap& map) -> Status {
         if (map.device_count >= addresses.size()) return {};
         return make_error(
             ErrorCode::unavailable,
@@ -36,7 +37,8 @@ Result<std::shared_ptr<Fabric>> open_remote_devices(const PoolLocation& location
                         " devices answers, and the pool ", "has moved to later ones of ",
                         recorded_list, "; start those, or give that ",
                         "pool up with 'rackpool down' here or by deleting ", path.native()));
-      });
+      },
+      split_list(location.address).size());
 }
 
 }  // namespace

@@ -343,7 +343,7 @@ Result<std::unique_ptr<shard::ReplicaMemory>> ReplicaFiles::create_replica(
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   // A logout has deleted the directory. The new replica then has no name either, and
   // `open_process_replicas` finds it by the last component of this one.
-  if (!file && errno == ENOENT)
+  if (!file && errno == ENOENT && !has_local_nodes_)
     file = FileDescriptor(::memfd_create(("/" / path.filename()).c_str(), MFD_CLOEXEC));
   const ReplicaHeader header{.pool_id = map.geometry.pool_id,
                              .shard = to_integer(shard),

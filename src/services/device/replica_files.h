@@ -21,7 +21,9 @@ class ReplicaMapping;
 // For one thread at a time, except that `save_map` may overlap the other methods.
 class ReplicaFiles {
  public:
-  explicit ReplicaFiles(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  // Nodes open the replicas by their paths if `has_local_nodes`.
+  explicit ReplicaFiles(std::filesystem::path directory, bool has_local_nodes = false)
+      : directory_(std::move(directory)), has_local_nodes_(has_local_nodes) {}
 
   // Returns nullopt if there is none, or if it is damaged.
   [[nodiscard]] std::optional<ShardMap> load_map() const;
@@ -50,6 +52,7 @@ class ReplicaFiles {
                                                                  const ShardMap& map) const;
 
   std::filesystem::path directory_;
+  bool has_local_nodes_;
   // Any thread may destroy a replica's memory, and must not wait for its page tables.
   mutable std::vector<std::shared_ptr<ReplicaMapping>> mappings_;
   // All replicas share it. The first one creates it.

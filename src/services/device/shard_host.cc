@@ -47,7 +47,7 @@ bool may_exclude_copy(const ShardMap& previous, const ShardMap& map,
 
 ShardHost::ShardHost(ShardHostOptions options)
     : options_(std::move(options)),
-      files_(options_.memory_directory),
+      files_(options_.memory_directory, /*has_local_nodes=*/options_.device_words != nullptr),
       map_file_(options_.map_file) {
   for (const std::filesystem::path& path : files_.list_stale_paths())
     spdlog::warn("{} counts as lost: its session record is newer or missing", path.native());

@@ -210,10 +210,11 @@ class RunningDevice final : public DeviceProcess {
   void stop_if_second_pool(const RackView& view) {
     const Status status = check_not_second_pool(view);
     if (!on_failure_ || status) return;
-    const std::string message =
-        concatenate(status.error().message, ". Both keep their memory; run 'rackpool down' here ",
-                    "and start this device again, or stop the other pool's devices and delete ",
-                    conflict_file_.native());
+    const std::string message = concatenate(
+        status.error().message,
+        ". Both keep their memory. To keep this pool, stop the other pool's devices and delete ",
+        conflict_file_.native(),
+        ". To give up this pool's values, run 'rackpool down' here and start this device again");
     std::exchange(on_failure_, nullptr)({ErrorCode::conflict, message});
     if (const Status write = replace_file(conflict_file_, message, Durability::power_loss); !write)
       spdlog::error("cannot record the conflict: {}", write.error().message);

@@ -176,6 +176,8 @@ Status stop_devices_with_deleted_memory(const RackLayout& rack,
   for (const auto& [id, process] : devices) {
     record_stop_request(rack.get_device(id));
     RACKPOOL_TRY(process.send_signal(SIGTERM));
+    // It may be paused, or may have exited already.
+    std::ignore = process.send_signal(SIGCONT);
   }
   Status status;
   for (const auto& [id, process] : devices) {

@@ -250,6 +250,37 @@ Status publish_expiring_pairs(Session& session, const Features& features, std::s
   return {};
 }
 
+// Node 0 publishes an expiring key with a permanent one, and erases both shortly before that
+// expiry. If that succeeds, node 1 must not have seen only the second, which it reports in the
+// third key.
+Status erase_before_expiry(Session& session, const Features& features, std::size_t node_index,
+                           std::uint64_t round) {
+  Counters counters;
+  for (int count = 0; node_index == 1 && count < 100; ++count) {
+    RACKPOOL_TRY(counters.load_values(session, features));
+    if (counters.numbers[0] == 0 && counters.numbers[1] != 0)
+      RACKPOOL_TRY(session.put(kKeys[2], get_bytes(counters.numbers[1])));
+  }
+  if (node_index == 1) return {};
+  Runtime& runtime = detail::Access::get_state(session).get_member().runtime;
+  RACKPOOL_ASSIGN(expiry, session.compute_expiry(40 * features.round_trip));
+  std::array<Write, 2> writes{{{.key = kKeys[0], .value = get_bytes(round), .expiry = expiry},
+                               {kKeys[1], get_bytes(round)}}};
+  RACKPOOL_TRY(session.put_atomic(writes));
+  // This earlier expiry makes a batch repeat its pass.
+  const ExpiryTime earlier_expiry{to_integer(expiry) - 1 - runtime.get_random() % 12};
+  RACKPOOL_TRY(session.put(kKeys[3], get_bytes(round), {}, earlier_expiry));
+  RACKPOOL_TRY(counters.load_values(session, features));
+  runtime.sleep_for(session.get_time_to_live(expiry) - round * features.round_trip / 2);
+  writes = {{{.key = kKeys[0], .expected = counters.versions[0], .kind = Write::Kind::erase},
+             {.key = kKeys[1], .kind = Write::Kind::erase}}};
+  const bool is_erased_in_time = counters.numbers[0] != 0 && session.put_atomic(writes);
+  runtime.sleep_for(30 * features.round_trip);
+  RACKPOOL_TRY(counters.load_values(session, features));
+  if (!is_erased_in_time || counters.numbers[2] != round) return {};
+  return make_error(ErrorCode::corrupt, "an impossible state");
+}
+
 bool has_equal_pairs(const Counters& counters) {
   return counters.numbers[0] == counters.numbers[1] && counters.numbers[2] == counters.numbers[3];
 }
@@ -297,6 +328,12 @@ TEST(OrderTest, BatchAppliesWritesOfOneKeyInOrderWhileReservationsChange) {
 TEST(OrderTest, BatchSeesAllOrNoneOfAnExpiringPublish) {
   EXPECT_THAT(list_violations({.reads_snapshots = false, .round_trip = 1ms}, publish_expiring_pairs,
                               has_equal_pairs),
+              testing::IsEmpty());
+}
+
+TEST(OrderTest, BatchSeesAllOrNoneOfAnEraseBeforeAnExpiry) {
+  EXPECT_THAT(list_violations({.reads_snapshots = false, .round_trip = 1ms}, erase_before_expiry,
+                              [](const Counters&) { return true; }),
               testing::IsEmpty());
 }
 

@@ -346,7 +346,7 @@ class DeviceChannel final : public shard::Channel {
 
 Result<std::shared_ptr<Fabric>> open_device_fabric(
     const std::vector<std::string>& addresses, const std::filesystem::path& credentials_directory,
-    const std::function<Status(const ShardMap&)>& check_map) {
+    const std::function<Status(const ShardMap&)>& check_map, std::size_t configured_count) {
   RACKPOOL_ASSIGN(context, create_tls_context(credentials_directory, TlsRole::node));
   const auto directory = std::make_shared<DeviceDirectory>();
   directory->context.reset(context.release());
@@ -363,9 +363,14 @@ Result<std::shared_ptr<Fabric>> open_device_fabric(
         return std::make_unique<DeviceChannel>(directory, node_count);
       },
       addresses.size(), std::chrono::seconds(5), /*create_mapper=*/{},
-      [directory, addresses](const ShardMap& map) {
+      [directory, addresses, configured_count](const ShardMap& map) {
+        std::vector<std::string> new_addresses = addresses;
+        new_addresses.resize(std::min(addresses.size(), configured_count));
+        new_addresses = map.extend_addresses(new_addresses);
+        while (new_addresses.size() < addresses.size())
+          new_addresses.push_back(addresses[new_addresses.size()]);
         const std::scoped_lock lock(directory->mutex);
-        directory->addresses = map.extend_addresses(addresses);
+        directory->addresses = std::move(new_addresses);
       },
       check_map);
   if (fabric || !directory->was_access_denied.load()) return fabric;
