@@ -115,6 +115,9 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [An executor's successor accepted an overwrite of an unsealed value](bugs/successor-forgets-written-lines.md)
 - [A drained or new device could not be added after another device's failover](bugs/unused-device-stayed-isolated.md)
 - [The upgrade page stopped a device before the second copies were back](bugs/upgrade-stopped-the-only-copy.md)
+- [The only node of a rack detached itself during a long failover](bugs/only-node-detached-during-a-failover.md)
+- [The fence after a shard's restore came late if the root had no head](bugs/late-fence-after-a-restore.md)
+- [Open: silent shards, and devices that restart](bugs/restarts-and-silent-shards-left-open.md)
 - [The error of `up` about etcd quoted an unrelated log line](bugs/up-omitted-the-etcd-error.md)
 - [Waits that grow with the size of the pool](bugs/waits-that-grow-with-the-pool.md)
 - [`is_redundant` is true beside a failed link between devices, and the next failure stops the pool](bugs/redundant-beside-failed-link.md)

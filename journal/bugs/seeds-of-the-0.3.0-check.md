@@ -40,7 +40,7 @@ The fix above neither causes nor removes that. A takeover starts a new term, whi
 
 Three of 80,000 failed. At 419514fb they pass, with other schedules; the code that causes each is older.
 
-### Open: S13 (2020001940, 2020009783)
+### S13 (2020001940, 2020009783)
 
 A healthy node was fenced on its first access to a shard, 3.6 s and 4.8 s after that shard's restore.
 
@@ -49,8 +49,7 @@ A restored replica detaches every port. So that an idle node notices, `ShardServ
 had restarted and its tail was cut off. The tail became the head later, when the count no longer changed.
 
 The restored shard refuses the node, so no answer is wrong. The fence of S4 only comes late. Detaching the ports whenever such a tail
-becomes the head would fence nodes that have already rejoined. A fix needs the handled count in the root's replicated state.
-`ShardRestoreTest.RestoreWhileTheRootHasNoHeadDetachesAnIdleNode` reproduces it in 12 of its 16 seeds.
+becomes the head would fence nodes that have already rejoined. It was [fixed later](late-fence-after-a-restore.md), in the nodes.
 
 ### A false report of the simulator (1520004133)
 

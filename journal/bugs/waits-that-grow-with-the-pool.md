@@ -66,6 +66,7 @@ kill, it is a zombie until init or a subreaper reaps it.
 - **J26.** A change still waits for the new member, behind the copy. With 160 nodes on four saturated cores, lookups took up to 2.1 s during a drain, with 1 GiB as
   with 2 GiB. Real-time lease threads had 36% of those cores. The writes of up to 2.8 s on separate machines were not measured again.
   An erasure beside 110 nodes and 6 GiB fenced none, but one lookup took 2.14 s while the four cores were never idle. With 100 nodes and 3 GiB, the longest took 0.47 s.
+  `KnownDeviceIssueTest.CallDoesNotWaitForTheSlowTargetOfAMove` shows the wait for the new member in the simulator, not the saturation or the erasure.
 - **J27.** A map names a new replica only once its memory is allocated, so the copy begins that much after the 2 s: 7.4 s after the failover on 49 machines with
   64 GiB. Naming it earlier would let a store fault in a full tmpfs, which ends a device that may hold the only copy of other shards. Allocating during the 2 s
-  would gain only those. Neither was built.
+  would gain only those. Neither was built. `test_repair_begins_before_the_whole_replica_is_allocated` delays the allocation with strace. The paused etcd member has no test.

@@ -51,6 +51,10 @@ def wait_for_repair(rack, serving_count):
     wait_until(is_repaired, timeout_s=60, interval_s=0.1)
 
 
+def wait_for_put(rack):
+    wait_until(lambda: rack.run_command("put", "key", input=b"", check=False).returncode == 0)
+
+
 def get_memory_directory(rack, device):
     return Path(rack.directory / "device-memory" / str(device))
 

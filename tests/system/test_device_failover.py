@@ -13,7 +13,7 @@ import container_fixtures
 from container_fixtures import compute_sha256, generate_bytes, push_shell_image, start_shell
 from device_fixtures import (assert_values, get_memory_directory, get_status, inject_device_fault,
                              list_incarnations, needs_library, put_values, run_clients,
-                             start_devices, wait_for_repair)
+                             start_devices, wait_for_put, wait_for_repair)
 from image_builder import Entry, build_layer
 from outage_faults import enter_network_namespace
 from rack_driver import needs_root, wait_until
@@ -229,3 +229,16 @@ def test_containers_read_from_the_registry_after_a_lost_shard(make_rack, registr
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://{address}/healthz") as response:
         assert response.read().startswith(b"degraded: ")
+
+
+def test_only_node_outlasts_a_long_failover(make_rack):
+    rack = start_devices(make_rack, 3, node_count=1)
+    incarnations = list_incarnations(rack)
+    for device in (0, 1):
+        inject_device_fault(rack, "pause", device)
+    time.sleep(3)
+    for device in (0, 1):
+        inject_device_fault(rack, "resume", device)
+    wait_for_repair(rack, 3)
+    wait_for_put(rack)
+    assert list_incarnations(rack) == incarnations

@@ -43,9 +43,10 @@ class Link {
   [[nodiscard]] virtual Incarnation get_incarnation() const = 0;
   // Executes `operations` in order. Each one is atomic; the batch is not.
   virtual void execute(std::span<WordOperation> operations) = 0;
-  // See Port for these two.
+  // See Port for these three.
   virtual void execute_by_shard(std::span<WordOperation> operations) { execute(operations); }
   virtual void wait_for_shards() {}
+  [[nodiscard]] virtual Duration get_failover_wait() const { return {}; }
   // Reads from any part of the address space. Each aligned word is read atomically. Unless the pool
   // has shards, the last of `reads` is read after all others.
   virtual void read_lines(std::span<const LineRead> reads) = 0;

@@ -84,6 +84,8 @@ class Port {
   virtual void execute_by_shard(std::span<WordOperation> operations) { execute(operations); }
   // On several devices, returns when every shard that is not lost has answered this port.
   void wait_for_shards() { link_->wait_for_shards(); }
+  // The total time that calls have waited for a shard while the process ran and devices answered.
+  [[nodiscard]] Duration get_failover_wait() const { return link_->get_failover_wait(); }
   [[nodiscard]] bool has_shards() const { return link_->has_shards(); }
   [[nodiscard]] std::shared_ptr<const ShardMap> get_shard_map() const {
     return link_->get_shard_map();

@@ -187,6 +187,8 @@ Duration Membership::run_agent() {
   const TimePoint now = runtime_.get_time();
   if (const char* reason = find_detachment_reason(observation, now))
     return report_detachment(reason);
+  // It belongs to `now`, so it precedes the round trips below.
+  renewal_failover_wait_ = port_.get_failover_wait();
 
   const Epoch previous_epoch = sections_.get_node_epoch();
   const Epoch loaded_epoch = std::max(previous_epoch, observation.epoch);
@@ -269,9 +271,10 @@ Membership::Observation Membership::observe_pool() {
 const char* Membership::find_detachment_reason(const Observation& observation,
                                                TimePoint now) const {
   if (!observation.is_attached) return "its port was revoked or its link was lost";
+  now -= port_.get_failover_wait() - renewal_failover_wait_;
   if (RACKPOOL_MUTANT(skip_self_detachment)) now = renewal_time_;
-  // A peer that ran meanwhile has revoked this port, and a stall of all nodes counts against no
-  // lease. Only a node without peers must therefore enforce its own.
+  // A peer that ran meanwhile has revoked this port, and a failover or a stall of all nodes counts
+  // against no lease. Only a node without peers must therefore enforce its own.
   if ((now - renewal_time_ >= layout_.parameters.lease_duration && !has_attached_peer(port_)) ||
       count_lag(quiescent_epoch_, observation.epoch) + 1 >= kMaxLagEpochs) {
     RACKPOOL_EVENT(self_detached);

@@ -160,6 +160,8 @@ class Membership {
   BackupScanTimer backup_scan_timer_;
   Epoch quiescent_epoch_;
   TimePoint renewal_time_;
+  // Port::get_failover_wait at `renewal_time_`.
+  Duration renewal_failover_wait_{};
   std::optional<Epoch> ticked_epoch_;
   // Whether this node ticks despite an overdue section, because no other node took over.
   bool has_yielded_ = false;

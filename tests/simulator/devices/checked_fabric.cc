@@ -46,6 +46,7 @@ class ShardedPool::CheckedLink final : public Link {
 
   [[nodiscard]] Incarnation get_incarnation() const override { return link_->get_incarnation(); }
   void wait_for_shards() override { link_->wait_for_shards(); }
+  [[nodiscard]] Duration get_failover_wait() const override { return link_->get_failover_wait(); }
   void write_lines(std::span<const LineWrite> writes) override { link_->write_lines(writes); }
   void revoke(std::span<const Incarnation> incarnations) override { link_->revoke(incarnations); }
   void detach() override { link_->detach(); }

@@ -1,5 +1,4 @@
 // The restore of a shard detaches every node at once, and not on its next access to that shard.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/campaign.h"
@@ -44,7 +43,6 @@ void restore_shards_while_root_has_no_head(World& world) {
     world.recorder.report_violation("scenario", kLateFenceMessage);
 }
 
-// A known issue, so the last assertion is expected to fail.
 TEST(ShardRestoreTest, RestoreWhileTheRootHasNoHeadDetachesAnIdleNode) {
   const auto run_seed = [](std::uint64_t seed) {
     const Configuration configuration{.seed = seed,
@@ -63,13 +61,10 @@ TEST(ShardRestoreTest, RestoreWhileTheRootHasNoHeadDetachesAnIdleNode) {
                                       .devices = {.is_mapped = seed % 2 == 1}};
     return run_script(configuration, nullptr, restore_shards_while_root_has_no_head).violation;
   };
-  const std::vector<FailedCase> failures =
-      run_campaign({.case_count = 16, .max_failure_count = 16}, run_seed).failures;
-  for (const FailedCase& failure : failures) {
-    EXPECT_TRUE(failure.violation.message.ends_with(kLateFenceMessage))
-        << "seed " << failure.case_index << ": " << failure.violation.message;
+  for (const FailedCase& failure :
+       run_campaign({.case_count = 16, .max_failure_count = 16}, run_seed).failures) {
+    ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(failures.empty()), "failures.empty()");
 }
 
 }  // namespace

@@ -126,6 +126,10 @@ class ShardClient::Exchange {
   // Starts an attempt for each request that has none in its shard's latest term.
   Status start_attempts() {
     if (!map_ || map_->version != client_.maps_->get_version()) map_ = client_.maps_->get_map();
+    if (issuer_ != Incarnation::none && map_->restore_count > client_.max_restore_count_.load() &&
+        !RACKPOOL_MUTANT(keep_ports_after_restore)) {
+      return make_error(ErrorCode::fenced);
+    }
     needs_retry_ = false;
     for (ShardRequest& request : batch_.get_requests()) {
       if (request.is_complete) continue;
@@ -239,6 +243,7 @@ class ShardClient::Exchange {
       RACKPOOL_TRY(check_response(poll.call));
       if (has_succeeded(poll.call)) {
         client_.answered_poll_count_.fetch_add(1);
+        if (!is_stalled_) client_.count_failover_wait();
         if (!poll.call.body.empty()) client_.maps_->offer_map(poll.call.body);
       }
       cancel_call(poll.call);
@@ -329,6 +334,14 @@ std::optional<DeviceId> ShardClient::claim_poll(const ShardMap& map) {
     if (map.get_device_state(device) != DeviceState::drained) break;
   }
   return device;
+}
+
+// All threads share one interval, so concurrent waits count once. A longer one may include a pause.
+void ShardClient::count_failover_wait() {
+  const TimePoint now = runtime_.get_time();
+  const Duration interval = now - answered_poll_time_.exchange(now);
+  if (std::chrono::abs(interval) < RunningTime::kMaxCountedStep)
+    failover_wait_.fetch_add(interval.count());
 }
 
 // A failover takes several maps, of which an idle node may know only the first. A new connection

@@ -25,6 +25,11 @@ class ShardClient {
 
   // As in AttachOptions. It precedes the first `send_batch`.
   void set_node_count(std::uint64_t node_count);
+  // Follows an attach. From then on, a map with a later restore fences every batch with an issuer,
+  // because the root detaches its ports only if it has a head at the time of that restore.
+  void record_restore_count() { max_restore_count_.store(maps_->get_map()->restore_count); }
+  // See Port.
+  [[nodiscard]] Duration get_failover_wait() const { return Duration(failover_wait_.load()); }
   // Returns when every request of `batch` has succeeded. After an error, any of them may have taken
   // effect, or may still do so. It is `fenced` if `issuer` is detached or the client is closed.
   [[nodiscard]] Status send_batch(RequestBatch& batch, Incarnation issuer, Lane lane,
@@ -39,6 +44,8 @@ class ShardClient {
   void release_slots(RequestBatch& batch);
   // Returns the device that the caller should ask for its map now, if any.
   [[nodiscard]] std::optional<DeviceId> claim_poll(const ShardMap& map);
+  // Called for each answered poll.
+  void count_failover_wait();
   // Periodically sends a request to each device that may have been excluded, and waits for none.
   // Only a request of an attached node readmits a device that no node has reached.
   void probe_devices(Incarnation issuer);
@@ -55,6 +62,9 @@ class ShardClient {
   std::atomic<TimePoint> next_probe_time_;
   std::atomic<std::uint32_t> poll_count_;
   std::atomic<std::uint64_t> answered_poll_count_{0};
+  std::atomic<TimePoint> answered_poll_time_;
+  std::atomic<Duration::rep> failover_wait_{0};
+  std::atomic<std::uint64_t> max_restore_count_{kAllOnes};
 
   Mutex slot_mutex_;
   std::vector<std::uint16_t> free_slots_;

@@ -107,6 +107,7 @@ Status ShardedLink::attach(const AttachOptions& options, std::uint64_t first_rec
   batch.add_request(RequestType::load_words, kRootShard);
   const ShardRequest& request = batch.add_request(RequestType::get_map, kRootShard);
   if (send_batch(batch, Lane::lease)) client_.get_maps().offer_map(request.call.body);
+  client_.record_restore_count();
   load_lost_shards();
   return {};
 }

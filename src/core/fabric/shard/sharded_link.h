@@ -29,6 +29,7 @@ class ShardedLink : public Link {
     execute_operations(operations, /*is_ordered=*/false);
   }
   void wait_for_shards() override;
+  [[nodiscard]] Duration get_failover_wait() const override { return client_.get_failover_wait(); }
   void read_lines(std::span<const LineRead> reads) override;
   void read_lines_and_words(std::span<const LineRead> reads,
                             std::span<WordOperation> loads) override;
