@@ -151,9 +151,13 @@ TEST_F(EvictionTest, ValuesEvictPagesAndAPoolFullOfValuesStillServesReads) {
 
 TEST_F(EvictionTest, PagesCostAtMostTenPercentAndAllOfItReturns) {
   constexpr std::uint64_t kSourceBytes = 45 * kMebibyte;
+  // It would close a partly filled segment whenever this thread is delayed between two pages.
+  detail::Access::get_member(nodes_[0])->sealing.stop();
   CountingSource("s", kSourceBytes).read_all(sessions_[0]);
   EXPECT_LE(kPoolBytes - get_status().free_segment_bytes, kSourceBytes * 11 / 10);
-  ASSERT_THAT(page_cache::evict_all_pages(sessions_[1]), IsOk());
+  sessions_.erase(sessions_.begin());
+  nodes_.erase(nodes_.begin());
+  ASSERT_THAT(page_cache::evict_all_pages(sessions_[0]), IsOk());
   expect_all_free();
 }
 

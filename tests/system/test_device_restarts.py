@@ -2,11 +2,11 @@
 
 import pytest
 
-from device_fixtures import get_status, inject_device_fault
+from device_fixtures import assert_values, get_status, inject_device_fault
 from device_machines import create_machines, format_addresses  # noqa: F401
-from expected_failures import expect_promise, is_true_within
+from expected_failures import expect_promise, is_true_within, mark_known_issue
 from rack_driver import needs_root, wait_until
-from test_device_lineage import ETCD_URL, run_etcd, wait_for_log
+from test_device_lineage import ETCD_URL, retire_original_devices, run_etcd, wait_for_log
 
 pytestmark = [needs_root, pytest.mark.cores(2)]
 
@@ -52,6 +52,49 @@ def test_added_device_changes_its_address_during_a_restart_of_all(machines):
     machines.start_device(3, pool_address=format_addresses([0, 1, 2, 9]))
     machines.assert_pool_is_whole(serving_count=4)
     assert get_status(machines.client)["devices"][3]["address"] == format_addresses([9])
+
+
+def test_node_with_a_recorded_device_list_follows_a_moved_device(machines):
+    retire_original_devices(machines)
+    wait_until((machines.client.directory / "nodes/rackpool.devices").exists)
+    machines.client.run_command("down", "--keep-pool", reap_timeout=0)
+    for node in range(2):
+        machines.client.run_command("node", "--detach", node=node, metrics_listen="off",
+                                    pool_address=format_addresses(range(3)),
+                                    credentials=machines.credentials)
+    machines.stop_devices(5)
+    machines.start_device(5, pool_address=format_addresses([0, 1, 2, 3, 4, 9]))
+    machines.wait_for_repair(machines.racks[3], 3)
+    machines.wait_for_nodes()
+    assert_values(machines.client, machines.values)
+    # Those reads exclude a device that the nodes cannot reach.
+    machines.wait_for_repair(machines.racks[3], 3)
+
+
+@mark_known_issue("S25")
+def test_smaller_pool_is_created_after_a_teardown_in_id_order(machines, tmp_path):
+    def has_moved_replicas(device):
+        status = get_status(machines.racks[4])
+        return status["devices"][device]["replica_count"] == 0 and status["pool"]["has_two_copies"]
+
+    def is_refused():
+        return any("has moved from these" in rack.read_all_logs() for rack in machines.racks[:3])
+
+    def is_created():
+        return machines.racks[0].run_command("status", check=False).returncode == 0
+
+    with run_etcd(tmp_path / "etcd"):
+        machines.start_pool(etcd=ETCD_URL).add_device()
+        machines.add_device()
+        machines.client.run_command("down", reap_timeout=0)
+        for device in range(5):
+            machines.stop_devices(device, keeps_pool=False)
+            if device < 3:
+                wait_until(lambda: has_moved_replicas(device), timeout_s=60)
+        for device in range(3):
+            machines.start_device(device, pool_address=format_addresses(range(3)))
+        wait_until(lambda: is_refused() or is_created(), timeout_s=60)
+        expect_promise(not is_refused(), "the earlier pool's map in etcd prevents the new pool")
 
 
 def test_empty_process_at_another_address_replaces_no_device_with_members(machines):
