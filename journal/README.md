@@ -206,6 +206,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A batch applied two writes of one key in reverse order](bugs/batch-passed-a-reserved-write.md)
 - [A busy node was reported as unresponsive](bugs/backlog-without-heartbeats.md)
 - [A copy of a rack directory destroyed the original's devices](bugs/copies-of-a-rack-directory.md)
+- [A recorded list of devices overrode a moved address](bugs/recorded-list-overrode-the-map.md)
+- [A teardown in id order prevents a smaller pool](bugs/teardown-in-id-order.md)
 - [Devices lost their pool at a restart after a logout, and repaired nothing](bugs/devices-after-a-logout.md)
 - [A snapshot delayed other tenants' writes](bugs/snapshot-delayed-other-tenants.md)
 - [A snapshot of expiring keys hung](bugs/snapshot-of-expiring-keys-hung.md)

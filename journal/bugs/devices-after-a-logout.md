@@ -10,4 +10,8 @@ started an empty pool without a message. And after one device's failure, its sha
 **Fix.** A restart takes the same step as `down --keep-pool`. A new replica without a directory is a `memfd`, which is in the same state as the deleted
 files. Recreating the directory was rejected: its map would then say that the device's files are intact.
 
+The review of the fixes, a model-run test, broke both parts. On `file`, nodes open a replica by its path, so a `memfd` stopped the whole pool; such a pool
+again repairs nothing (S24). Passing descriptors to the nodes would fix that, and was not tried. And a restart waited for ever for a paused device, which now
+gets `SIGCONT`.
+
 **Tests.** `test_restart_keeps_the_values_after_a_logout` and `test_failed_device_is_repaired_after_a_logout`. Both fail without the fix.

@@ -18,6 +18,8 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 - Not examined: the ignored `cluster_id`, the renamed flag of etcd 3.7, links that lose only large packets, and devices that starve their etcd members.
 
 **Stops, backups and resizes**
+- Seen: with one device, `down` in a copy of a non-root rack directory fences the original's nodes. A stray file in `nodes/pool.snapshot` makes `down` fail. After a reboot without `down`, `up` first advises `fault restart --all`, which does not bring the pool back.
+- Seen once each: `up --transport tcp` failed with "in use" just after the last application ended. Puts beside devices near their cgroup limit failed with `full` after a repair. `status` ignores a node's recorded list of devices.
 - Several devices of a non-root user have no holder, so a logout after a kill of all of them loses the pool, as does a disk that fills during the stop that follows a logout.
 - Not tested: an application's `leave` after a logout beside a full disk, and a change of the automatic id beside a real containerd or zero-copy containers.
 - A kill just after a start retires its snapshot, followed by a power failure, loses the pool.

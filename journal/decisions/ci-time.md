@@ -82,4 +82,8 @@ Two runs of CI failed while the host withheld 8 to 41% of the processor time; th
 The host cannot see that a job has idle priority, so those jobs used up the machine's share beside the tests with deadlines. The tests that had failed
 were also made independent of speed. The fixture of `CleaningReserveTest` expected full segments, but the sealer closes a segment whose writer is
 delayed; it now stops the sealer. `test_each_fault_kind_is_fenced_and_counted` expected three nodes to rejoin within 0.75 s, which nothing promises. It now
-checks that the offered load omits the faults, and covers the lookups that were made.
+checks that the offered load omits the faults, resumes, and covers the lookups that were made.
+
+To find more of these, the tests in real time ran once on eight cores, beside a real-time thread on each that took 35 to 45% in bursts of up to 400 ms. Guests,
+packages and `torture` were left out. Of 6,746 jobs, nine failed: five of the slow loader, `SingleDownloadTest`, one in which containerd dropped a short container's output, and
+two more that expected full segments.
