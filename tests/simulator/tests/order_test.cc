@@ -289,7 +289,7 @@ const auto kViolation = testing::EndsWith("an impossible state");
 
 TEST(OrderTest, SnapshotsSeeOrderedWritesInOrder) {
   // Under 1% of the seeds show the violation. A campaign ends at its first.
-  EXPECT_THAT(list_violations({.seed_count = 300}, raise_in_order, is_prefix_raised),
+  EXPECT_THAT(list_violations({.seed_count = 1000}, raise_in_order, is_prefix_raised),
               testing::IsEmpty());
   for (const Features& features : {Features{.orders_writes = false, .seed_count = 1000},
                                    {.reads_snapshots = false, .seed_count = 1000}}) {
