@@ -442,6 +442,20 @@ TEST_F(RebuiltLayerTest, PullDownloadsAFifthAndProvesNothingForAnotherTenant) {
   EXPECT_EQ(registry_.take_layer_bytes(), second_.blob.size());
 }
 
+TEST_F(RebuiltLayerTest, OutagePullChecksNoAccessToAnotherSourceOfTheLayer) {
+  start_rack(2);
+  ASSERT_THAT(mount_image(0, registry_.push_image("app", {first_})), IsOk());
+  const auto tag = push_indexed_image("app", {second_});
+  ASSERT_THAT(mount_image(0, tag), IsOk());
+  ASSERT_EQ(get_store().get_counters().fills.rebuilt_layer_count, 1);
+  ASSERT_THAT(mount_image(0, registry_.push_image("release", {second_})), IsOk());
+  registry_.set_available(false);
+  const std::size_t request_count = registry_.count_requests();
+  const Chain chain = start_image(1, {tag.repository, "", statement_.manifest_digest}).value();
+  EXPECT_THAT(verify_files(chain, second_), IsOk());
+  EXPECT_EQ(registry_.count_requests() - request_count, 1);
+}
+
 TEST_F(RebuiltLayerTest, ProgressCountsTheIndexAndTheChangedPages) {
   start_rack(1);
   ASSERT_THAT(mount_image(0, registry_.push_image("app", {first_})), IsOk());

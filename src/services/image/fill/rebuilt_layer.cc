@@ -173,16 +173,15 @@ std::string make_rebuilt_table_name(const ImageRecord& record, const ImageLayer&
 Result<std::vector<std::size_t>> find_absent_layers(Context& context, ImageRecord& record,
                                                     bool is_for_start,
                                                     const std::stop_token& stop_token) {
-  RACKPOOL_ASSIGN(indexes,
-                  LayerProvider(context, record, stop_token, is_for_start).list_absent_layers());
-  std::erase_if(indexes, [&](std::size_t index) {
+  const auto find_rebuilt_layer = [&](std::size_t index) {
     ImageLayer layer = record.layers[index];
     layer.table_name = make_rebuilt_table_name(record, layer);
     const auto opened = find_layer_table(context, layer).value_or(std::nullopt);
     if (opened) record.layers[index] = verify_layer(layer, opened->table).value();
     return opened.has_value();
-  });
-  return std::move(indexes);
+  };
+  return LayerProvider(context, record, stop_token, is_for_start)
+      .list_absent_layers(find_rebuilt_layer);
 }
 
 Status rebuild_layer(Context& context, const ImageRecord& record, const ImageLayer& layer,

@@ -112,6 +112,7 @@ LayerProvider::LayerProvider(Context& context, const ImageRecord& record,
 
 Result<ProvidedLayers> LayerProvider::provide_layers(const ProgressCallback& on_progress) {
   RACKPOOL_ASSIGN(missing_jobs, find_missing_layers());
+  RACKPOOL_TRY(start_access_checks(missing_jobs));
   has_queue_timeout_ = true;
   Status status = load_layers(missing_jobs, on_progress);
   report_jobs(on_progress);
@@ -127,8 +128,11 @@ Result<ProvidedLayers> LayerProvider::provide_layers(const ProgressCallback& on_
   return provided;
 }
 
-Result<std::vector<std::size_t>> LayerProvider::list_absent_layers() {
+Result<std::vector<std::size_t>> LayerProvider::list_absent_layers(
+    const std::function<bool(std::size_t)>& find_substitute) {
   RACKPOOL_ASSIGN(jobs, find_missing_layers());
+  std::erase_if(jobs, [&](const Job* job) { return find_substitute(job->layer->index); });
+  RACKPOOL_TRY(start_access_checks(jobs));
   const auto try_other_source = [&](std::size_t index) -> Status {
     Job& job = *jobs[index];
     RACKPOOL_ASSIGN(is_proven, find_proof(job));
@@ -170,10 +174,13 @@ Result<std::vector<LayerProvider::Job*>> LayerProvider::find_missing_layers() {
       missing_jobs.push_back(job);
     }
   }
-  RACKPOOL_TRY(run_in_parallel(
-      missing_jobs.size(), context_.pool.get_properties().has_network_latency ? kMaxWorkerCount : 1,
-      [&](std::size_t index) { return start_access_check(*missing_jobs[index]->layer); }));
   return missing_jobs;
+}
+
+Status LayerProvider::start_access_checks(std::span<Job* const> jobs) {
+  return run_in_parallel(
+      jobs.size(), context_.pool.get_properties().has_network_latency ? kMaxWorkerCount : 1,
+      [&](std::size_t index) { return start_access_check(*jobs[index]->layer); });
 }
 
 // Starts the check that `run_job` will need first, if any.
@@ -272,7 +279,8 @@ Status LayerProvider::run_job(Job& job, Duration timeout) {
     RACKPOOL_TRY(
         source && tried_sources.insert(*source).second
             ? use_source(job, *source, timeout)
-            : run_load(layer, [&] { return find_proof(job); }, load_unless_other_source, timeout));
+            : run_load(
+                  layer, [&] { return find_proof(job); }, load_unless_other_source, timeout));
   }
   has_queue_timeout_ = false;
   if (job.state == LayerState::waiting) job.state = LayerState::cached;

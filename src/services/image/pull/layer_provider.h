@@ -67,7 +67,10 @@ class LayerProvider {
   // Fails with `unavailable` if no load can begin for long while the link to the pool is congested.
   [[nodiscard]] Result<ProvidedLayers> provide_layers(const ProgressCallback& on_progress);
   // Instead of `provide_layers`: returns the index of each distinct layer that it would download.
-  [[nodiscard]] Result<std::vector<std::size_t>> list_absent_layers();
+  // It omits an unproven layer, without a request to the registry, if `find_substitute` returns
+  // true for its index.
+  [[nodiscard]] Result<std::vector<std::size_t>> list_absent_layers(
+      const std::function<bool(std::size_t)>& find_substitute);
 
   // Passes a whole blob, as the record's repository has supplied it, to its argument.
   using BlobCopy = std::function<Status(const registry::BlobSink&)>;
@@ -112,6 +115,7 @@ class LayerProvider {
 
   // Creates the jobs, and returns those whose layer the tenant cannot use yet.
   [[nodiscard]] Result<std::vector<Job*>> find_missing_layers();
+  [[nodiscard]] Status start_access_checks(std::span<Job* const> jobs);
   [[nodiscard]] Status start_access_check(const ImageLayer& layer);
   [[nodiscard]] Status load_layers(std::span<Job*> jobs, const ProgressCallback& on_progress);
   [[nodiscard]] Status run_jobs(Channel<Job*>& untried_jobs, Channel<Job*>& busy_jobs);
