@@ -562,6 +562,10 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A reverted page of a node's database gave old records](bugs/reverted-database-page.md)
 - [A second lazy start of an image gave its containers `EIO`](bugs/second-fill-deleted-refetch-source.md)
 - [A lazy read failed with an old denial](bugs/stale-denial-failed-a-lazy-read.md)
+- [A lazy read kept its denial after a successful pull](bugs/lazy-read-failed-after-a-repeated-pull.md)
+- [During an outage, a start with a rebuilt layer waited for every retry](bugs/outage-pull-checked-a-rebuilt-layer.md)
+- [A fill of a deleted repository ignored the tenant's verified copy of its layer](bugs/fill-ignored-a-layer-of-another-repository.md)
+- [After a restart during a fill, an evicted index hid pooled pages](bugs/evicted-index-hid-the-pages-of-a-fill.md)
 - [With unwritable records, a lazily started container got `EIO`](bugs/unrecorded-verdict-failed-a-lazy-read.md)
 - [Zero-copy layers are verified only once](bugs/zero-copy-layers-are-verified-once.md)
 

@@ -7,6 +7,7 @@
 #include "image/lazy_start_fixture.h"
 #include "image/merged_tree.h"
 #include "rackpool/page_cache.h"
+#include "services/image/fill/provisional_layer.h"
 #include "services/registry/base64.h"
 #include "support/manual_clock.h"
 
@@ -133,6 +134,85 @@ TEST_F(LazyStartFaultTest, RestartedNodeReadsThePackWithoutTheRegistry) {
   restart_store(0);
   EXPECT_EQ(read_file(get_store().open_chain("a", chain_id).value(), kPackedPath),
             layer_.entries[3].contents);
+}
+
+TEST_F(LazyStartFaultTest, RestartedNodeReadsThePackAfterTheEvictionOfTheIndex) {
+  options_.retry_timeout = 20s;
+  start_rack(1);
+  const auto reference = push_app();
+  hold_blob(layer_.digest);
+  const Digest chain_id = start_image(0, reference).value().get_chain_id();
+  wait_for_held_request();
+  stores_[0].reset();
+  registry_.set_available(false);
+  Session session = nodes_[0].open_session().value();
+  const Digest index_digest = registry::compute_digest(to_bytes(encode_statement(statement_)));
+  const std::string page_name =
+      make_index_name("start-index", {.tenant = "a", .reference = reference}, index_digest) + "/0";
+  ASSERT_THAT(page_cache::erase_page(session, make_shared_key(page_name)), IsOk());
+  restart_store(0);
+  collect_records();
+  EXPECT_EQ(read_file(get_store().open_chain("a", chain_id).value(), kPackedPath),
+            layer_.entries[3].contents);
+}
+
+// The clock stands still, so no retry delay of the fill ever ends.
+class RestoredAccessTest : public LazyStartFaultTest {
+ protected:
+  // Returns once the fill has been denied. The registry then serves all blobs again.
+  Chain start_denied_image() {
+    static ManualClock clock;
+    options_.refetch_clock = &clock;
+    start_rack(2);
+    reference_ = push_app();
+    registry_.set_layer_hook(
+        [digest = layer_.digest.to_string()](const MockRequest& request, MockResponse& response) {
+          if (request.target.ends_with(digest)) response = {.status = 403};
+        });
+    Chain chain = start_image(0, reference_).value();
+    lease_tree(chain);
+    EXPECT_TRUE(clock.wait_for_waiters());
+    EXPECT_THAT(read_file(chain, kOtherPath), FailsWith(ErrorCode::access_denied));
+    registry_.set_layer_hook([](const MockRequest&, MockResponse&) {});
+    return chain;
+  }
+
+  registry::Reference reference_;
+};
+
+TEST_F(RestoredAccessTest, ReadSucceedsAfterAPullOnTheSameNode) {
+  const Chain chain = start_denied_image();
+  ASSERT_THAT(mount_image(0, reference_), IsOk());
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+}
+
+TEST_F(RestoredAccessTest, ReadSucceedsAfterAPullOnAnotherNode) {
+  const Chain chain = start_denied_image();
+  ASSERT_THAT(mount_image(1, reference_), IsOk());
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+}
+
+TEST_F(RestoredAccessTest, ReadSucceedsAfterAPullOfAnotherImageOfTheRepository) {
+  const Chain chain = start_denied_image();
+  ASSERT_THAT(mount_image(0, registry_.push_image("app", {make_layer("other", 1)})), IsOk());
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+}
+
+TEST_F(RestoredAccessTest, FillOfADeletedRepositoryUsesOnlyTheTenantsOtherRepository) {
+  const Chain chain = start_denied_image();
+  registry_.delete_repository("app");
+  const auto release = registry_.push_image("release", {layer_});
+  ASSERT_THAT(mount_image(0, release, "b"), IsOk());
+  ASSERT_THAT(read_file(chain, kOtherPath), FailsWith(ErrorCode::access_denied));
+
+  ASSERT_THAT(mount_image(0, release), IsOk());
+  ASSERT_THAT(verify_files(chain, layer_), IsOk());
+  ASSERT_THAT(wait_until_verified(0, chain), IsOk());
+  evict_all_pages();
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
+  // The deleted repository has not become an origin of the layer.
+  EXPECT_THAT(mount_image(0, registry_.push_image("app", {layer_}, /*has_blobs=*/false), "c"),
+              FailsWith(ErrorCode::access_denied));
 }
 
 class ChangedPasswordTest : public LazyStartFaultTest {

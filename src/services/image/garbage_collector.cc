@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "services/image/fill/provisional_layer.h"
 #include "services/image/pull/layer_provider.h"
 #include "services/image/pull/tree_provider.h"
 
@@ -18,6 +19,8 @@ void GarbageCollector::delete_unused_files() {
       for (std::string& name : list_table_names(record->layers)) names.insert(std::move(name));
       for (const ImageLayer& layer : record->layers)
         names.insert(make_descriptor_table_name(layer));
+      if (record->start_index_digest && record->has_unverified_layer())
+        names.insert(make_index_copy_name(*record->start_index_digest));
     }
     return names;
   };

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/base/checked_optional.h"
+#include "core/base/hash.h"
 #include "core/base/parallel.h"
 #include "core/base/units.h"
 #include "core/base/waiting.h"
@@ -132,6 +133,7 @@ Fill::Fill(Context& context, OutageGrants& grants, PageBuffer& page_buffer,
     names.insert(names.end(), {make_rebuilt_table_name(*record_, layer),
                                make_layer_table_name(record_->layers[layer.index])});
   }
+  names.push_back(make_index_copy_name(get_checked(record_->start_index_digest)));
   table_hold_ = context_.tables.hold_tables(names, record_->tenant);
   if (!image) return;
   fetcher_ = std::make_shared<PageFetcher>(context_, page_buffer_, record_, std::move(image));
@@ -173,7 +175,8 @@ void Fill::run_fill() {
     bool had_pool = true;
     const Status status = catch_exceptions([&] {
       const PoolAttachment attachment(context_.pool);
-      update_credentials_hash();
+      update_access_hash();
+      if (failure_count > 0) adopt_verified_layers();
       // A damaged spool or an error page looks like an invalid layer. So the attempt after such an
       // error has no spool, and blames the image only for blobs that match their digests.
       const auto fetcher = is_image_suspect_ ? nullptr : prepare_fetcher();
@@ -260,15 +263,46 @@ void Fill::clear_failures() {
   retry_requested_.notify_all();
 }
 
-void Fill::retry_with_new_credentials() {
-  if (const std::lock_guard lock(mutex_); !is_denial(status_)) return;
-  update_credentials_hash();
+std::optional<ImageLayer> Fill::find_verified_layer(const ImageLayer& layer) const {
+  for (const LayerSource& source :
+       list_layer_sources(context_.catalog, record_->tenant, get_checked(layer.claimed_diff_id))) {
+    const registry::Descriptor& blob = source.layer->blob;
+    if (blob.digest == layer.blob.digest && blob.size == layer.blob.size) return *source.layer;
+  }
+  return std::nullopt;
 }
 
-void Fill::update_credentials_hash() {
-  const std::size_t hash = find_current_source(context_.catalog, record_, 0).hash_credentials();
+// The explicit `table_name` keeps this repository from getting an origin page for the blob.
+void Fill::adopt_verified_layers() {
+  for (const ImageLayer& layer : record_->layers) {
+    const auto verified = layer.is_unverified ? find_verified_layer(layer) : std::nullopt;
+    if (!verified) continue;
+    ImageLayer& claimed = claimed_record_.layers[layer.index];
+    claimed.table_name = make_layer_table_name(*verified);
+    claimed.size_bytes = verified->size_bytes;
+    claimed.page_count = verified->page_count;
+  }
+}
+
+void Fill::retry_with_new_access() {
+  if (const std::lock_guard lock(mutex_); !is_denial(status_)) return;
+  update_access_hash();
+}
+
+void Fill::update_access_hash() {
+  const LayerProofs proofs(
+      context_.pool, *record_,
+      context_.client.describe_endpoints(record_->reference.repository.registry));
+  const auto proven_layers = proofs.find_proofs(record_->layers);
+  std::size_t hash = find_current_source(context_.catalog, record_, 0).hash_credentials();
+  for (const ImageLayer& layer : record_->layers) {
+    if (layer.is_unverified &&
+        ((proven_layers && (*proven_layers)[layer.index]) || find_verified_layer(layer))) {
+      hash = mix_bits(hash + layer.index + 1);
+    }
+  }
   const std::lock_guard lock(mutex_);
-  if (std::exchange(credentials_hash_, hash) != hash) clear_failures();
+  if (std::exchange(access_hash_, hash) != hash) clear_failures();
 }
 
 // Also reuses the tenant's earlier pages and loads the pack. Both are cheap to repeat.
@@ -290,6 +324,7 @@ std::shared_ptr<PageFetcher> Fill::prepare_fetcher() {
     fetcher_ = fetcher;
   }
   if (!fetcher) return nullptr;
+  report_failure("store the start index", store_index_copy(context_, fetcher->get_image().index));
   rebuilt_layers_.merge(fetcher->reuse_pages(list_earlier_pages(context_, claimed_record_))
                             .value_or(std::set<std::size_t>()));
   phase_durations_.clear();
@@ -524,7 +559,7 @@ Result<bool> Fill::read_page(const PageSlice& slice, TimePoint arrival_time,
                              const std::function<bool()>& is_needed) {
   const std::stop_token stop_token = context_.stop_source.get_token();
   const PageId page{slice.layer_index, slice.page_index};
-  retry_with_new_credentials();
+  retry_with_new_access();
   PauseHistory pauses;
   pauses.skip_idle_period(clock_.get_time());
   for (const TimePoint start_time = std::chrono::steady_clock::now();;

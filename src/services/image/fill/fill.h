@@ -90,10 +90,14 @@ class Fill {
       const FetchControl& control);
   // Lets reads use the pages of a layer that another load has verified for the tenant.
   void reuse_layer(PageFetcher& fetcher, const registry::ContentDigest& blob_digest);
-  // Calls `retry_now` if the fill was denied, and the tenant's credentials have changed since.
-  void retry_with_new_credentials();
-  // Clears the failures of earlier credentials.
-  void update_credentials_hash();
+  // Returns the tenant's verified layer with the blob of `layer`, from any repository on this node.
+  [[nodiscard]] std::optional<ImageLayer> find_verified_layer(const ImageLayer& layer) const;
+  // Replaces the layers of `claimed_record_` for which `find_verified_layer` has a result.
+  void adopt_verified_layers();
+  // Calls `retry_now` if the fill was denied, and `access_hash_` has changed since.
+  void retry_with_new_access();
+  // Clears the failures if `access_hash_` changes.
+  void update_access_hash();
   // Requires `mutex_`.
   void clear_failures();
   // Sets the verdict, unless it fails.
@@ -130,8 +134,9 @@ class Fill {
   std::atomic<TimePoint> progress_time_{TimePoint::min()};
   // Reads of the pack's pages wait for the pack until this time, which its progress renews.
   std::atomic<TimePoint> pack_deadline_{TimePoint::min()};
-  // LayerSource::hash_credentials at the start of the latest attempt. Guarded by `mutex_`.
-  std::size_t credentials_hash_ = 0;
+  // Of the tenant's credentials, and of which layers it has verified, at the start of the latest
+  // attempt. Guarded by `mutex_`.
+  std::size_t access_hash_ = 0;
   std::atomic<std::uint64_t> step_failure_count_{0};
   // Only `run_fill` uses these four.
   // Whether the previous attempt has ended as one of an invalid image does.

@@ -81,10 +81,7 @@ FillTable::Plan FillTable::find_running_fill(const ImageRecord& record) {
     if (other.tenant == record.tenant && other.manifest_digest == record.manifest_digest &&
         other.reference.repository == record.reference.repository &&
         entry.fill->get_verdict() == Fill::Verdict::pending &&
-        // The fill can be that of an earlier process, which had other keys.
-        verify_statement(other.start_index_statement, other.start_index_signature,
-                         context_.options.signer_keys, other.reference.repository,
-                         other.manifest_digest)) {
+        has_trusted_index(other, context_.options.signer_keys)) {
       return {entry.fill, context_.catalog.get_leases().acquire_guard({key.first, key.second})};
     }
   }
@@ -198,14 +195,24 @@ void FillTable::add_excluded_index(const ImageRecord& record) {
   if (excluded_indexes_.size() > kMaxExcludedIndexCount) excluded_indexes_.pop_front();
 }
 
+void FillTable::retry_repository_fills(const ImageRecord& record) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [key, entry] : entries_) {
+    if (key.first == record.tenant &&
+        entry.fill->get_record()->reference.repository == record.reference.repository) {
+      entry.fill->retry_now();
+    }
+  }
+}
+
 Status FillTable::finish_pull(const ImageRecord& record) {
+  retry_repository_fills(record);
   if (!record.is_provisional()) {
     if (context_.options.signer_keys.has_key_for(record.reference.repository))
       publish_latest_layers(context_, record);
     return {};
   }
   const auto fill = obtain_fill(std::make_shared<ImageRecord>(record));
-  fill->retry_now();
   RACKPOOL_TRY(fill->resolve_records());
   return fill->check_not_rejected();
 }

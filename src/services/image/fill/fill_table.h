@@ -77,6 +77,8 @@ class FillTable {
       const std::stop_token& stop_token);
   [[nodiscard]] Plan find_running_fill(const ImageRecord& record);
   [[nodiscard]] std::shared_ptr<Fill> add_fill(std::shared_ptr<Fill> fill);
+  // Calls Fill::retry_now for each fill with the tenant and the repository of `record`.
+  void retry_repository_fills(const ImageRecord& record);
   // These two require `mutex_`.
   static void start_fill_thread(Entry& entry);
   void add_excluded_index(const ImageRecord& record);

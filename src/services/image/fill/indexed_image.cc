@@ -83,9 +83,13 @@ class IndexOpener {
     return run_in_parallel(request_.layer_indexes.size(), kDecoderThreadCount, decode_table);
   }
 
-  // The pool's copy consists of pages of kPageBytes. StartIndex::parse checks either copy.
+  // The pool's copy consists of pages of kPageBytes. StartIndex::parse checks every copy.
   Result<std::string> load_tables_blob(const StartIndexStatement& statement,
                                        std::uint64_t& fetched_bytes) {
+    if (const auto table = context_.tables.find_on_disk(make_index_copy_name(statement.digest))) {
+      if (const auto copy = table->read_section<char>(LayerSection::strings))
+        return std::string(copy->begin(), copy->end());
+    }
     const std::string name = make_index_name("start-index", record_, statement.digest);
     std::string blob(statement.tables.size, '\0');
     const MutableBytes bytes = std::as_writable_bytes(std::span(blob));
@@ -160,6 +164,17 @@ void report_ignored_index(Context& context, const ImageRecord& record, std::stri
   ++context.ignored_index_count;
   spdlog::warn("ignored a start index of {} for tenant {:?}: {:?}", record.reference.to_string(),
                record.tenant, cause);
+}
+
+Status store_index_copy(Context& context, const StartIndex& index) {
+  const std::string name = make_index_copy_name(index.statement.digest);
+  if (context.tables.find_on_disk(name)) return {};
+  const auto write_table = [&](int descriptor) -> Status {
+    TableWriter writer(descriptor);
+    RACKPOOL_TRY(writer.append_records(LayerSection::strings, index.tables_blob));
+    return writer.finish();
+  };
+  return context.tables.create_table(name, write_table).map([](const TablePointer&) {});
 }
 
 std::shared_ptr<const IndexedImage> open_indexed_image(Context& context,

@@ -44,6 +44,10 @@ struct IndexRequest {
 // Logs and counts why a pull of `record` does without an index.
 void report_ignored_index(Context& context, const ImageRecord& record, std::string_view cause);
 
+// Copies the tables blob of `index` to this node's disk, unless it is there. After a restart,
+// `open_indexed_image` then needs neither the pool's copy nor the registry.
+[[nodiscard]] Status store_index_copy(Context& context, const StartIndex& index);
+
 // Returns null, and logs the causes, if the image has no usable index. The rack downloads an
 // index's tables once for a tenant. It gives up after StoreOptions::stall_timeout without progress.
 [[nodiscard]] std::shared_ptr<const IndexedImage> open_indexed_image(Context& context,

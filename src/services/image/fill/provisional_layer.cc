@@ -2,6 +2,7 @@
 
 #include "core/base/checked_optional.h"
 #include "services/image/pull/layer_proofs.h"
+#include "services/image/start_index/statement.h"
 
 namespace rackpool::image {
 
@@ -9,6 +10,12 @@ std::string make_index_name(std::string_view kind, const ImageRecord& record,
                             const Digest& index_digest) {
   return make_name(kind,
                    {record.tenant, record.reference.repository.to_string(), index_digest.to_hex()});
+}
+
+bool has_trusted_index(const ImageRecord& record, const SignerKeys& keys) {
+  return verify_statement(record.start_index_statement, record.start_index_signature, keys,
+                          record.reference.repository, record.manifest_digest)
+      .has_value();
 }
 
 // Extents and checkpoints are omitted: they say where a page is, and its digest checks the result.

@@ -30,6 +30,15 @@ namespace rackpool::image {
 [[nodiscard]] std::optional<Digest> find_confirmed_tree(Context& context, std::string_view tenant,
                                                         const Digest& chain_id);
 
+// Whether one of `keys` has signed the index of `record`, which is provisional. An earlier process,
+// which had other keys, may have written the record.
+[[nodiscard]] bool has_trusted_index(const ImageRecord& record, const SignerKeys& keys);
+
+// Names the table on this node's disk that holds the tables blob of the index `index_digest`.
+[[nodiscard]] inline std::string make_index_copy_name(const Digest& index_digest) {
+  return make_name("index-copy", {index_digest.to_hex()});
+}
+
 // Returns a name that only the tenant of `record` uses, for the index `index_digest`.
 [[nodiscard]] std::string make_index_name(std::string_view kind, const ImageRecord& record,
                                           const Digest& index_digest);

@@ -279,8 +279,7 @@ Status LayerProvider::run_job(Job& job, Duration timeout) {
     RACKPOOL_TRY(
         source && tried_sources.insert(*source).second
             ? use_source(job, *source, timeout)
-            : run_load(
-                  layer, [&] { return find_proof(job); }, load_unless_other_source, timeout));
+            : run_load(layer, [&] { return find_proof(job); }, load_unless_other_source, timeout));
   }
   has_queue_timeout_ = false;
   if (job.state == LayerState::waiting) job.state = LayerState::cached;
