@@ -52,7 +52,10 @@ and a later change may have removed it. Confirmed bugs are in the [known issues]
 **Images and Kubernetes**
 - Refuted from the code: a lost shard rejects no correct start index. A rejection takes two `corrupt` attempts in a row, and once a node's map has a lost shard,
   `PoolAccess` runs no operation, and reports the pool as degraded.
-- After a signer's key is replaced, a pod that starts without a pull still uses that signer's unverified tree.
+- A fill of a deleted repository cannot use a layer that the tenant has verified from another repository only on another node, or with another compression. While one of its layers has no source, it cannot refetch the others' evicted pages.
+- A restart during a fill hides the pooled pages whose receipts were evicted, until the registry answers.
+- A denied fill can wait 30 s after a pull that rebuilt its layer on another node, or that ended during the fill's failing attempt.
+- I14 has no small fix: no page records a denial, so a node that rejoins cannot tell whether one has followed its pull. It would have to ask the registry again.
 - The installer still removes a local tag in a pulled repository, and an import with a `NAME@DIGEST` name whose archive has containerd's source annotation.
 - With `AlwaysPullImages`, an upgrade with wrong registry settings passes the installer's health check, and its repair pod cannot be pulled.
 - A node that has moved to another release keeps getting the first release's removal jobs.

@@ -8,6 +8,7 @@
 
 **Fix.** It also verifies the fill's statement with the current keys, which costs one signature check. Running containers keep their tree until the verdict, because a routine change of keys must kill none.
 
-**What remains.** From the code: a pod that starts without a pull still uses its namespace's unverified record.
+A pod that started without a pull still got that tree, from its namespace's unverified record. The snapshotter now makes the same check for a snapshot that has no tree yet,
+and otherwise waits for the verification. It also waits for a record of 0.3.0, which has no statement.
 
-**Test:** `LazyStartTest.StartAfterAKeyChangeIgnoresThePendingTreeOfTheOldSigner`.
+**Tests:** `LazyStartTest.StartAfterAKeyChangeIgnoresThePendingTreeOfTheOldSigner` and `test_new_container_waits_for_the_verification_after_a_key_change`.

@@ -5,7 +5,7 @@ import json
 import signal
 import subprocess
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import grpc
 import pytest
@@ -20,6 +20,7 @@ from lazy_start_fixtures import (DATA_LAYER, HASH_OTHER, HASH_PACKED, OTHER_OUTP
 from node_records import list_image_records, read_database_bytes
 from rack_driver import needs_root, wait_until
 from registry_fixtures import encode_auth
+from start_index_fixtures import create_key_pair
 
 pytestmark = needs_root
 for_each_version = pytest.mark.parametrize("version", VERSIONS)
@@ -115,6 +116,28 @@ def test_pod_starts_without_the_layer_and_keeps_running(cluster, images, version
     message = expect_rpc_error(None, containerd.start_container, containerd.run_pod("team-bob"),
                                image_id, SLEEP)
     assert "not authorised" in message
+
+
+def test_new_container_waits_for_the_verification_after_a_key_change(cluster, images):
+    rack, reference = cluster.rack, images.push_image("private")
+    containerd = cluster.start_containerd(0, version="2")
+    pod = containerd.run_pod("team-alice")
+    images.hide_layer()
+    image_id = pull_as(containerd, "alice", reference)
+    container = containerd.start_container(pod, image_id, SLEEP)
+    # The node's own settings hold the PEM text, whose second line is the key.
+    old_key = images.keys.public_file.read_text().splitlines()[1]
+    new_key = create_key_pair(cluster.directory).public_file.read_text().splitlines()[1]
+    settings_file = rack.directory / "nodes/0/settings.toml"
+    settings_file.write_text(settings_file.read_text().replace(old_key, new_key))
+    restart_node_and_reconnect(rack, containerd)
+    with ThreadPoolExecutor(1) as executor:
+        start = executor.submit(containerd.start_container, pod, image_id, SLEEP)
+        has_started_early = bool(wait([start], timeout=2).done)
+        images.restore_layer()
+        assert not has_started_early
+        for container_id in (start.result(), container):
+            assert containerd.execute_script(container_id, " ".join(HASH_OTHER)) == OTHER_OUTPUT
 
 
 def test_rejection_kills_the_pods_container_and_ends_its_authorisation(cluster, images):

@@ -9,6 +9,7 @@
 
 #include "core/base/errors.h"
 #include "services/image/catalog/image_record.h"
+#include "services/image/fill/provisional_layer.h"
 
 namespace rackpool::snapshotter {
 namespace {
@@ -27,13 +28,13 @@ registry::Digest get_pool_chain_id(const LowerLayers& layers) {
 }
 
 // Returns the provisional tree of `record`, an unverified image, if rule 6 lets the snapshot use
-// it.
+// it. A snapshot that has the tree keeps it after a change of `signer_keys`.
 std::optional<mount::TreeKey> find_provisional_tree(
     const image::ImageRecord& record, const LowerLayers& layers,
-    const std::optional<mount::TreeKey>& mounted_tree) {
+    const std::optional<mount::TreeKey>& mounted_tree, const image::SignerKeys& signer_keys) {
   mount::TreeKey tree{record.tenant, image::get_chain_id(record.layers)};
   if (!layers.local_paths.empty() || record.get_claimed_chain_id() != get_pool_chain_id(layers) ||
-      mounted_tree.value_or(tree) != tree) {
+      (mounted_tree ? *mounted_tree != tree : !image::has_trusted_index(record, signer_keys))) {
     return std::nullopt;
   }
   return tree;
@@ -192,7 +193,8 @@ RpcResult<Authorizer::Trees> Authorizer::find_authorized_trees(const Request& re
     RACKPOOL_ASSIGN(is_authorized, has_authorization(request, tenant, chain_id, image_id));
     Trees trees;
     for (const image::RecordPointer& record : records) {
-      const auto tree = find_provisional_tree(*record, request.layers, request.mounted_tree);
+      const auto tree = find_provisional_tree(*record, request.layers, request.mounted_tree,
+                                              store_.get_options().signer_keys);
       // Another repository may have another signer.
       if (tree && !is_authorized && container != nullptr &&
           repository.value_or(record->reference.repository) == record->reference.repository) {
@@ -238,7 +240,8 @@ RpcResult<Authorizer::Trees> Authorizer::list_holders(const Request& request,
     // Among several claims, a wrong choice would make the container wait for another's registry.
     std::set<std::optional<mount::TreeKey>> claims;
     for (const image::RecordPointer& record : unverified_records)
-      claims.insert(find_provisional_tree(*record, layers, request.mounted_tree));
+      claims.insert(find_provisional_tree(*record, layers, request.mounted_tree,
+                                          store_.get_options().signer_keys));
     if (request.mounted_tree) claims.erase(std::nullopt);
     if (const auto& tree = claims.empty() ? std::nullopt : *claims.begin();
         is_for_container && claims.size() == 1 && tree) {
