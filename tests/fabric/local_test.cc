@@ -268,6 +268,14 @@ TEST_F(PipeServerTest, LeaseRequestPrecedesTheQueuedRequestsOfOtherNodes) {
   for (Pipe* const pipe : bulk_pipes_) receive_result(*pipe);
 }
 
+TEST_F(PipeServerTest, QueuedRequestAdvancesWhenItsThreadIsBoosted) {
+  queue_bulk_requests();
+  Pipe& pipe = *bulk_pipes_[kBulkPipeCount / 2];
+  pipe.set_boosted(true);
+  resume_device();
+  EXPECT_LE(receive_result(pipe) - pipes_.size(), 32U);
+}
+
 // A device's pipe is as urgent as a lease's, and its ring holds the requests of several rounds.
 TEST_F(PipeServerTest, UrgentRequestsDoNotStarveBulkRequests) {
   constexpr int kRequestsPerPipe = 2500;

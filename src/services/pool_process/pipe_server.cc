@@ -31,6 +31,8 @@ constexpr std::size_t kMinRequestBytes = 4 << 10;
 // That limit rises by this multiple of the round's urgent requests and accepted connections.
 // Otherwise rejoins starve the read sections, whose expiry causes further rejoins.
 constexpr std::size_t kBulkWeight = 2;
+// Bulk connections without a boost keep 1 / kMinBulkShareDivisor of that limit.
+constexpr std::size_t kMinBulkShareDivisor = 4;
 // The root's records have a pipe of their own, so that no lease waits behind the other shards'.
 constexpr std::size_t kRootPeerRingBytes = Pipe::kMaxRingBytes / 2;
 constexpr Duration kReconnectInterval = 20ms;
@@ -206,7 +208,17 @@ class PollingServer final : public PipeServer {
     connection.is_drained = false;
     if (std::exchange(connection.is_polled, true)) return;
     connection.pipe.start_polling();
-    (connection.is_bulk() ? polled_bulk_ : polled_urgent_).push_back(&connection);
+    enqueue_connection(connection);
+  }
+
+  void enqueue_connection(Connection& connection) {
+    if (!connection.is_bulk()) return polled_urgent_.push_back(&connection);
+    (connection.pipe.is_other_side_boosted() ? polled_boosted_ : polled_bulk_)
+        .push_back(&connection);
+  }
+
+  std::array<std::deque<Connection*>*, 3> list_queues() {
+    return {&polled_urgent_, &polled_boosted_, &polled_bulk_};
   }
 
   [[nodiscard]] static bool can_receive(const Connection& connection) {
@@ -220,8 +232,7 @@ class PollingServer final : public PipeServer {
       if (connection->is_polled) connection->pipe.start_polling();
       return !connection->is_polled;
     };
-    std::erase_if(polled_urgent_, try_stop_polling);
-    std::erase_if(polled_bulk_, try_stop_polling);
+    for (auto* const polled : list_queues()) std::erase_if(*polled, try_stop_polling);
   }
 
   // After a failure, such as for lack of descriptors, the next connection tries again.
@@ -246,14 +257,17 @@ class PollingServer final : public PipeServer {
       if (event.data.u64 == kListenerId) accept_connections();
       if (Connection* const connection = find_connection(event.data.u64)) {
         connection->pipe.handle_socket_event();
+        if (connection->is_polled && connection->pipe.is_other_side_boosted() &&
+            std::erase(polled_bulk_, connection) != 0) {
+          polled_boosted_.push_back(connection);
+        }
         mark_used(*connection);
       }
     }
     queue_inbox_messages();
     send_queued_messages();
     if (!must_close_all_.load() || !must_close_all_.exchange(false)) return;
-    polled_urgent_.clear();
-    polled_bulk_.clear();
+    for (auto* const polled : list_queues()) polled->clear();
     while (!connections_.empty()) remove_connection(*connections_.begin()->second);
   }
 
@@ -267,7 +281,8 @@ class PollingServer final : public PipeServer {
 
   void sleep_until_event() {
     stop_polling_unused_since(now_);
-    handle_socket_events(polled_urgent_.empty() && polled_bulk_.empty() ? -1 : 0);
+    const bool is_idle = polled_urgent_.empty() && polled_boosted_.empty() && polled_bulk_.empty();
+    handle_socket_events(is_idle ? -1 : 0);
   }
 
   // Returns whether it has received a message. Further ones may then be in private memory.
@@ -276,8 +291,11 @@ class PollingServer final : public PipeServer {
     if (now_ >= next_socket_check_time_) handle_socket_events(0);
     const std::size_t urgent_bytes = serve_connections(polled_urgent_, SIZE_MAX);
     const std::size_t accepted_bytes = std::exchange(accepted_count_, 0) * kMinRequestBytes;
-    const std::size_t bulk_bytes = serve_connections(
-        polled_bulk_, kMaxBulkBytes + kBulkWeight * (urgent_bytes + accepted_bytes));
+    const std::size_t max_bytes = kMaxBulkBytes + kBulkWeight * (urgent_bytes + accepted_bytes);
+    const std::size_t max_boosted_bytes = max_bytes - max_bytes / kMinBulkShareDivisor;
+    std::size_t bulk_bytes = serve_connections(polled_boosted_, max_boosted_bytes);
+    bulk_bytes +=
+        serve_connections(polled_bulk_, max_bytes - std::min(bulk_bytes, max_boosted_bytes));
     if (now_ >= next_idle_check_time_) {
       stop_polling_unused_since(now_ - kMaxIdleDuration);
       next_idle_check_time_ = now_ + kMaxIdleDuration / 4;
@@ -294,7 +312,7 @@ class PollingServer final : public PipeServer {
       polled.pop_front();
       served_bytes += serve_connection(connection);
       if (!connection.pipe.has_failed()) {
-        (connection.is_bulk() ? polled_bulk_ : polled_urgent_).push_back(&connection);
+        enqueue_connection(connection);
         continue;
       }
       const Incarnation issuer = connection.lease_issuer;
@@ -367,8 +385,10 @@ class PollingServer final : public PipeServer {
   // The rest belongs to `thread_`.
   boost::unordered_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t last_id_ = kConnectionBit;
-  // Each round serves all urgent connections, and then the bulk ones in rotation.
+  // Each round serves all urgent connections, and then the bulk ones in rotation: first those
+  // whose thread has a priority boost, since its section or rollback is close to a deadline.
   std::deque<Connection*> polled_urgent_;
+  std::deque<Connection*> polled_boosted_;
   std::deque<Connection*> polled_bulk_;
   // Since the previous round.
   std::size_t accepted_count_ = 0;

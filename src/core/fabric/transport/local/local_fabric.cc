@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <list>
 
+#include "core/base/priority_boost.h"
 #include "core/fabric/pool_file/guarded_region.h"
 #include "core/fabric/shard/sharded_fabric.h"
 #include "core/fabric/transport/local/pipe.h"
@@ -163,7 +164,10 @@ class PipeChannel final : public shard::Channel {
 
   static void sleep_until_event(const ConnectionList& connections, Duration timeout) {
     boost::container::small_vector<pollfd, 16> requests;
+    // The thread of an old read section or of a rollback. A lease's pipe has precedence anyway.
+    const bool is_boosted = !is_lease_thread() && !get_time_sharing_policy(get_current_thread_id());
     for (Connection* const connection : connections) {
+      connection->pipe.set_boosted(is_boosted);
       requests.push_back({connection->pipe.get_descriptor(), POLLIN});
       if (!connection->pipe.stop_polling()) timeout = {};
     }

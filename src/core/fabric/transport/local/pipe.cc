@@ -55,6 +55,7 @@ struct Pipe::Side {
   // The other side sets it too, when it wakes this one.
   alignas(2 * kLineBytes) std::atomic<std::uint32_t> is_polling;
   std::atomic<std::uint32_t> needs_space;
+  std::atomic<std::uint32_t> is_boosted;
 };
 
 Duration get_spin_duration(std::uint32_t device_count) {
@@ -214,6 +215,16 @@ bool Pipe::stop_polling(bool consumes) {
 
 void Pipe::start_polling() {
   if (ring_bytes_ != 0) own_side_->is_polling.store(1, std::memory_order_relaxed);
+}
+
+void Pipe::set_boosted(bool is_boosted) {
+  if (ring_bytes_ == 0 || (own_side_->is_boosted.load() != 0) == is_boosted) return;
+  own_side_->is_boosted.store(is_boosted ? 1 : 0);
+  if (is_boosted) ::send(socket_.get(), "", 1, MSG_NOSIGNAL);
+}
+
+bool Pipe::is_other_side_boosted() const {
+  return ring_bytes_ != 0 && other_side_->is_boosted.load() != 0;
 }
 
 }  // namespace rackpool::local

@@ -55,6 +55,10 @@ class Pipe {
   // Returns false if it has done so already. `consumes` is whether the caller would receive it.
   [[nodiscard]] bool stop_polling(bool consumes = true);
   void start_polling();
+  // Tells the other side whether the waiting thread has real-time priority. A change to true makes
+  // its socket readable, even while it polls.
+  void set_boosted(bool is_boosted);
+  [[nodiscard]] bool is_other_side_boosted() const;
   // To be called when the socket is readable.
   void handle_socket_event();
 
