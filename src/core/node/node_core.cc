@@ -13,6 +13,8 @@ namespace {
 constexpr int kMaxReleaseRetryCount = 100;
 constexpr Duration kReleaseRetryInterval = std::chrono::milliseconds(1);
 constexpr Duration kMaxRejoinDelay = std::chrono::milliseconds(100);
+// A larger rack's limit, so that all nodes together attempt about 1,300 joins a second at most.
+constexpr Duration kMaxRejoinDelayPerNode = std::chrono::milliseconds(1);
 constexpr Duration kPoolCheckInterval = std::chrono::milliseconds(100);
 
 // Ids that read as attached come last: they are free only if their process has died, and over TCP
@@ -175,8 +177,9 @@ Status NodeCore::join() {
   node_id_ = member->get_id();
   rejoin_backoff_.emplace(
       runtime_, layout.parameters.tick_interval,
-      std::max(std::min<Duration>(layout.parameters.renew_deadline / 10, kMaxRejoinDelay),
-               2 * layout.parameters.tick_interval));
+      std::max({std::min<Duration>(layout.parameters.renew_deadline / 10, kMaxRejoinDelay),
+                2 * layout.parameters.tick_interval,
+                static_cast<std::int64_t>(layout.get_node_count()) * kMaxRejoinDelayPerNode}));
   const auto wake_supervisor = [this] { supervisor_.wake(); };
   const auto on_detached = [this](const char* reason) {
     detachment_reason_.store(reason);
