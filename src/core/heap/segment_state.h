@@ -158,10 +158,17 @@ struct SegmentState : Segment {
             (get_kind() == ObjectKind::value && garbage_bytes >= segment_bytes / 8 * 7 &&
              garbage_bytes > kSealBytes));
   }
+  // Whether it is a value segment that is at most half written. Even if that half is garbage, a
+  // writer can use the rest at once, whereas a cleaning withholds all of it for a grace period.
+  [[nodiscard]] bool is_mostly_unwritten(std::uint64_t segment_bytes) const {
+    return has_label(permission, 0) && get_kind() == ObjectKind::value &&
+           permission.sealed_bytes <= segment_bytes / 2;
+  }
   // The bytes that a node could append after reopening the segment.
   [[nodiscard]] std::uint64_t get_tail_bytes(std::uint64_t segment_bytes) const {
     const bool can_reopen = is_closed() && has_label(permission, 0) && words.cleaner == 0 &&
-                            !is_due(segment_bytes) && permission.sealed_bytes < segment_bytes;
+                            (!is_due(segment_bytes) || is_mostly_unwritten(segment_bytes)) &&
+                            permission.sealed_bytes < segment_bytes;
     return can_reopen ? segment_bytes - permission.sealed_bytes : 0;
   }
 };

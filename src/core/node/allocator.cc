@@ -115,6 +115,9 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
   Duration no_progress_duration{};
   std::optional<SignalBoard::Hold> pressure;
   std::optional<SignalBoard::Hold> priority;
+  // After a refusal, each further run of a batch would otherwise add the round trips of an attempt.
+  if (!request.may_wait && wait_duration >= max_wait_duration)
+    return refuse_allocation(request.bytes);
   while (true) {
     const TimePoint attempt_time = runtime_.get_time();
     const Attempt attempt{request, is_value ? compute_waiter_rank(layout_, wait_duration) : 0,
@@ -143,7 +146,10 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
     signals_.raise_with_next_poll(Signal::pressure);
     if (awaits_cleaning) signals_.raise_with_next_poll(Signal::value_priority);
     if (request.will_be_repeated) return make_error(ErrorCode::full);
-    if (!request.may_wait || exceeds_stall_budget) return refuse_allocation(request.bytes);
+    if (!request.may_wait || exceeds_stall_budget) {
+      wait_duration += runtime_.get_time() - attempt_time;
+      return refuse_allocation(request.bytes);
+    }
     if (!pressure) {
       if (!awaits_cleaning && repeats_refusal(last_refusal, request.kind, shortage))
         return refuse_allocation(request.bytes);
@@ -157,8 +163,9 @@ Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_dura
     // A further attempt can follow that of another thread, and a refusal takes two round trips.
     const TimePoint last_attempt_time =
         attempt.deadline - std::min(4 * failure->duration, layout_.parameters.renew_deadline);
-    if (runtime_.get_time() >= last_attempt_time ||
-        (!is_value && wait_duration >= no_progress_timeout_) ||
+    const bool has_timed_out = runtime_.get_time() >= last_attempt_time;
+    if (has_timed_out) wait_duration = max_wait_duration;
+    if (has_timed_out || (!is_value && wait_duration >= no_progress_timeout_) ||
         no_progress_duration >= no_progress_timeout_) {
       const Refusal refusal{request.kind, shortage, membership_.get_sections().get_node_epoch(),
                             signals_.load_value(Signal::reclamation)};

@@ -23,12 +23,13 @@ CleaningJob::Cleaner::Cleaner(CleaningJob& job)
                job.damage_, job.destination_claims_) {}
 
 CleaningJob::CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
-                         SegmentTable& table, PageUsage& page_usage, const DamageReporter& damage,
-                         SharedCounters& counters)
+                         const SignalBoard& signals, SegmentTable& table, PageUsage& page_usage,
+                         const DamageReporter& damage, SharedCounters& counters)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
       membership_(membership),
+      signals_(signals),
       table_(table),
       page_usage_(page_usage),
       damage_(damage),
@@ -214,12 +215,20 @@ bool CleaningJob::clean_due_segment() {
   const SegmentId id = admitted_.back();
   admitted_.pop_back();
   const SegmentState state = table_.load_state(id);
-  if (!state.is_due(layout_.geometry.get_segment_bytes())) return true;
+  const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
+  if (!state.is_due(segment_bytes)) return true;
+  const PoolParameters& parameters = layout_.parameters;
+  // While values wait for segments, only an allocation's demand justifies the loss of that tail.
+  if (state.is_mostly_unwritten(segment_bytes) &&
+      signals_.was_raised_within(Signal::value_priority,
+                                 parameters.renew_deadline / parameters.tick_interval)) {
+    retry_times_[id] = runtime_.get_time() + parameters.renew_deadline / 2;
+    return true;
+  }
   const SegmentCleaner::Outcome outcome =
       is_claimed(cleaner_, state) ? SegmentCleaner::Outcome{} : clean_segment(cleaner_, state);
   if (outcome.retired) return true;
   // A pool may stay without a free segment for as long as nobody needs one.
-  const PoolParameters& parameters = layout_.parameters;
   retry_times_[id] = runtime_.get_time() + (outcome.needs_destination ? parameters.lease_duration
                                                                       : parameters.tick_interval);
   return true;

@@ -7,6 +7,7 @@
 
 #include "core/base/worker.h"
 #include "core/membership/membership.h"
+#include "core/membership/signal_board.h"
 #include "core/node/shared_counters.h"
 #include "core/reclamation/segment_cleaner.h"
 #include "core/reclamation/space_estimate.h"
@@ -18,8 +19,8 @@ namespace rackpool {
 class CleaningJob {
  public:
   CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
-              SegmentTable& table, PageUsage& page_usage, const DamageReporter& damage,
-              SharedCounters& counters);
+              const SignalBoard& signals, SegmentTable& table, PageUsage& page_usage,
+              const DamageReporter& damage, SharedCounters& counters);
 
   // `on_malformed_segment` is called when a sample has a damaged permission word.
   void start(std::function<void()> on_malformed_segment);
@@ -79,6 +80,7 @@ class CleaningJob {
   const Layout& layout_;
   Runtime& runtime_;
   Membership& membership_;
+  const SignalBoard& signals_;
   SegmentTable& table_;
   PageUsage& page_usage_;
   const DamageReporter& damage_;

@@ -57,7 +57,7 @@ Member::Member(Attachment attachment, MemberResources resources, const Layout& p
       load_locks(port, layout, layout.load_locks),
       lock_queue(runtime),
       allocator(port, layout, runtime, membership, signals, segments, heap, page_usage, *counters),
-      cleaning(port, layout, runtime, membership, segments, page_usage, damage, *counters),
+      cleaning(port, layout, runtime, membership, signals, segments, page_usage, damage, *counters),
       sealing(port, layout, runtime, signals, allocator, heap, tenant_accounts, page_usage,
               *counters),
       audit(port, layout, runtime, segments, membership.get_sections(), signals, damage),

@@ -43,6 +43,15 @@ Configuration make_small_pool_configuration(std::uint32_t node_count) {
   return configuration;
 }
 
+// Node 0 opens all segments, and never closes them.
+void hold_all_segments(Rack& rack) {
+  rack.run_on_node(NodeId{0}, [&](Node& node) {
+    SegmentTable& segments = detail::Access::get_member(node)->segments;
+    SegmentSample sample = segments.load_sample(0);
+    while (segments.open_segment(sample, kLabel, kSegmentBytes, true)) continue;
+  });
+}
+
 // The pool is nearly empty.
 TEST(SegmentWaitTest, PutGetsASegmentWhileOtherNodesKeepTheirsOpen) {
   constexpr std::uint32_t kWriterCount = 12;
@@ -79,6 +88,33 @@ TEST(SegmentWaitTest, OldestWaiterPrecedesFasterNodes) {
   EXPECT_LE(slow_statistics.max_duration_ms, 2000);
 }
 
+// Each put empties another node's segment, which has a long tail. The section of node 0 stops the
+// grace periods, so no retired segment becomes free.
+TEST(SegmentWaitTest, WritersOfOneKeyReuseEmptySegmentsDuringAStalledGracePeriod) {
+  constexpr std::uint32_t kWriterCount = 24;
+  Configuration configuration = make_small_pool_configuration(kWriterCount + 1);
+  configuration.pool.renew_deadline = 8s;
+  configuration.pool.lease_duration = 16s;
+  PutStatistics statistics;
+  run_rack(configuration, [&](World& world, Rack& rack) {
+    for (std::uint32_t index = 1; index <= kWriterCount; ++index)
+      start_writer(world, rack, NodeId{index}, 0, 200ms, 6s, statistics);
+    world.scheduler.sleep_for(1s);
+    rack.run_on_node(NodeId{0}, [&](Node& node) {
+      Member& member = *detail::Access::get_member(node);
+      SectionTable& table = member.membership.get_sections();
+      SectionStack sections(table, table.claim_slot());
+      const SectionGuard section(sections);
+      world.scheduler.sleep_for(5s);
+    });
+    rack.wait_for_application_tasks();
+  });
+  EXPECT_EQ(statistics.refused_count, 0);
+  EXPECT_LE(statistics.max_duration_ms, 600);
+  // With only the segment that holds the key's value, the nodes save about 250 values.
+  EXPECT_GE(statistics.saved_count, 450);
+}
+
 // Each change of a segment's owner takes about ten round trips of 70 ms.
 TEST(SegmentWaitTest, SlowNodesThatOutnumberTheSegmentsKeepWriting) {
   constexpr std::uint32_t kNodeCount = 80;
@@ -105,11 +141,7 @@ TEST(SegmentWaitTest, PutsOfManyThreadsOnASlowLinkEndWithinFiveLeases) {
   constexpr int kThreadCount = 64;
   PutStatistics statistics;
   run_rack(make_configuration(2, 64, 1024), [&](World& world, Rack& rack) {
-    rack.run_on_node(NodeId{0}, [&](Node& node) {
-      SegmentTable& segments = detail::Access::get_member(node)->segments;
-      SegmentSample sample = segments.load_sample(0);
-      while (segments.open_segment(sample, kLabel, kSegmentBytes, true)) continue;
-    });
+    hold_all_segments(rack);
     RACKPOOL_ASSERT(world.pool.inject_fault(NodeId{1}, LinkFault::delay, 100ms));
     for (int index = 0; index < kThreadCount; ++index)
       start_writer(world, rack, NodeId{1}, index, {}, {}, statistics);
@@ -118,6 +150,22 @@ TEST(SegmentWaitTest, PutsOfManyThreadsOnASlowLinkEndWithinFiveLeases) {
   });
   EXPECT_EQ(statistics.refused_count, kThreadCount);
   EXPECT_LE(statistics.max_duration_ms, 10'000);
+}
+
+// Each value is a run of its own.
+TEST(SegmentWaitTest, RefusedBatchOnASlowLinkEndsWithinFiveLeases) {
+  run_rack(make_configuration(2, 64, 1024), [&](World& world, Rack& rack) {
+    hold_all_segments(rack);
+    RACKPOOL_ASSERT(world.pool.inject_fault(NodeId{1}, LinkFault::delay, 100ms));
+    rack.run_on_node(NodeId{1}, [&](Node& node) {
+      Session session = node.open_session().value();
+      const std::vector<std::byte> value(kSegmentBytes / 4);
+      std::vector<Write> writes(32, {{"tenant", "key"}, value});
+      const Duration start_time = world.scheduler.get_time();
+      EXPECT_TRUE(has_error(session.put_batch(writes), ErrorCode::full));
+      EXPECT_LE((world.scheduler.get_time() - start_time) / 1ms, 10'000);
+    });
+  });
 }
 
 // Node 0 claims all segments after node 1, whose link is slow, has sampled them.
