@@ -263,6 +263,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Threads bypassed the quotas during another thread's sample](bugs/threads-bypassed-quotas.md)
 - [Damage and exports lost a tenant's own quota](bugs/own-quotas-were-lost.md)
 - [Puts wait for segments when many nodes write](bugs/puts-wait-for-segments.md)
+- [A rack of 1,000 nodes collapsed, and its writers retired most of the pool](bugs/rejoins-starved-read-sections.md)
 - [Three ways in which a key quota miscounts](bugs/quotas-miscount-keys.md)
 - [A node's other threads starved an overwrite near a byte quota](bugs/overwrite-starved-near-a-byte-quota.md)
 - [A recount reverted a quota that a command of 0.3.0 had changed](bugs/recount-reverted-a-quota.md)
