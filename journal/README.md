@@ -556,6 +556,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Two cases in which an image's bytes are read again](bugs/pages-that-are-fetched-again.md)
 - [Another repository's pull repeated a load after a stall of 3 s](bugs/other-repository-repeated-a-load-after-3-s.md)
 - [Concurrent fills downloaded a shared layer once each (I19)](bugs/concurrent-fills-repeated-a-layer.md)
+- [A lazy read timed out while its fill waited for another image's load](bugs/read-timed-out-during-a-shared-load.md)
 - [A denied fill failed reads of pooled pages while the pool was unreachable](bugs/denied-fill-did-not-wait-for-the-pool.md)
 - [A mirror's error page failed reads at once, if the registry refused the node](bugs/mirror-error-page-failed-reads.md)
 - [On busy cores, loads were taken over late, or needlessly (I9)](bugs/steal-time-misled-load-takeovers.md)

@@ -476,6 +476,7 @@ Result<std::vector<ImageLayer>> Fill::provide_layers(PageFetcher* fetcher,
     LayerProvider provider(context_, claimed_record_, control.stop_token, /*is_for_start=*/true);
     if (is_image_suspect_) provider.treat_wrong_bytes_as_outage();
     provider.set_copy_fetcher(fetch_copy);
+    provider.set_holder_progress_callback(control.report_progress);
     provided = provider.provide_layers(report_progress);
     return provided.map([](const ProvidedLayers&) {});
   };
@@ -624,9 +625,14 @@ Status Fill::advance_fetch(const std::shared_ptr<PageFetcher>& fetcher, PageId p
   }
   if (clock_.get_time() < fetch.retry_time || running_fetch_count_ == kMaxMissFetchCount)
     return fetch.status;
-  const auto fetch_group = [this, fetcher, page, is_repeated = fetch.has_succeeded] {
-    Status status = catch_exceptions(
-        [&] { return fetcher->fetch_group(page, is_repeated, {[] {}, stop_source_.get_token()}); });
+  // A registry can repeat wrong or incomplete bytes for ever, so a retry extends no timeout.
+  const auto report_progress = [this, is_retry = fetch.failure_count != 0] {
+    if (!is_retry) record_progress();
+  };
+  const auto fetch_group = [=, this, is_repeated = fetch.has_succeeded] {
+    Status status = catch_exceptions([&] {
+      return fetcher->fetch_group(page, is_repeated, {report_progress, stop_source_.get_token()});
+    });
     std::ignore = catch_exceptions([&] { record_if_denied(status); });
     const std::lock_guard end_lock(mutex_);
     --running_fetch_count_;

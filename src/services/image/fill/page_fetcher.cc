@@ -398,7 +398,8 @@ Status PageFetcher::fetch_group(PageId page, bool is_repeated, const FetchContro
        .is_loaded = [&] { return !is_repeated && receipts_.read_receipts({&group, 1}); },
        .load = fetch,
        .stall_timeout = context_.options.stall_timeout,
-       .stop_token = control.stop_token});
+       .stop_token = control.stop_token,
+       .on_holder_progress = control.report_progress});
 }
 
 Status PageFetcher::fetch_missing_pages(std::span<const std::size_t> layer_indexes,

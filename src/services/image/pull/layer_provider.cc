@@ -276,10 +276,11 @@ Status LayerProvider::run_job(Job& job, Duration timeout) {
   };
   while (!job.verified_layer) {
     RACKPOOL_ASSIGN(source, proofs_.find_other_source(layer));
-    RACKPOOL_TRY(
-        source && tried_sources.insert(*source).second
-            ? use_source(job, *source, timeout)
-            : run_load(layer, [&] { return find_proof(job); }, load_unless_other_source, timeout));
+    RACKPOOL_TRY(source && tried_sources.insert(*source).second
+                     ? use_source(job, *source, timeout)
+                     : run_load(
+                           layer, [&] { return find_proof(job); }, load_unless_other_source,
+                           timeout, on_holder_progress_));
   }
   has_queue_timeout_ = false;
   if (job.state == LayerState::waiting) job.state = LayerState::cached;
@@ -325,7 +326,9 @@ Status LayerProvider::use_source(Job& job, const registry::Repository& source, D
                                           .stall_timeout = Duration::max(),
                                           .timeout = timeout,
                                           .stop_token = stop_source_.get_token(),
-                                          .on_wait = check_stall});
+                                          .on_wait = check_stall,
+                                          .has_partial_results = on_holder_progress_ != nullptr,
+                                          .on_holder_progress = on_holder_progress_});
 }
 
 // Neither the rack's lock nor the node's permit is held during a wait for the other. A less busy

@@ -83,6 +83,12 @@ class LayerProvider {
   // instead of the registry.
   void set_copy_fetcher(CopyFetcher fetch_copy) { fetch_copy_ = std::move(fetch_copy); }
 
+  // Precedes all other calls. While `provide_layers` waits for another load of a layer, it calls
+  // `on_progress`, on any thread, whenever that load has made progress.
+  void set_holder_progress_callback(std::function<void()> on_progress) {
+    on_holder_progress_ = std::move(on_progress);
+  }
+
   // Precedes all other calls. A load then fails with `corrupt` or `invalid_argument` only for a
   // blob that matches its digest, and with `io_error` if the registry has sent anything else.
   void treat_wrong_bytes_as_outage() { treats_wrong_bytes_as_outage_ = true; }
@@ -129,8 +135,7 @@ class LayerProvider {
   [[nodiscard]] Status run_load(const ImageLayer& layer,
                                 const std::function<Result<bool>()>& is_loaded,
                                 const std::function<Status(const LoadPermits&)>& load,
-                                Duration timeout,
-                                const std::function<void()>& on_holder_progress = {});
+                                Duration timeout, const std::function<void()>& on_holder_progress);
   // Called after each unsuccessful wait for a permit. It maintains `congestion_start_time`.
   [[nodiscard]] Status check_queue_timeout(std::optional<TimePoint>& congestion_start_time);
   [[nodiscard]] Result<OpenLayer> download_layer(Job& job, const LoadPermits& permits);
@@ -161,6 +166,7 @@ class LayerProvider {
   // the reads of running containers, and so has no such timeout.
   std::atomic<bool> has_queue_timeout_{false};
   CopyFetcher fetch_copy_;
+  std::function<void()> on_holder_progress_;
   // One for each distinct blob.
   std::deque<Job> jobs_;
   std::map<registry::ContentDigest, Job*> jobs_by_blob_;
