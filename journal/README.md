@@ -266,6 +266,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A rack of 1,000 nodes collapsed, and its writers retired most of the pool](bugs/rejoins-starved-read-sections.md)
 - [Three ways in which a key quota miscounts](bugs/quotas-miscount-keys.md)
 - [A node's other threads starved an overwrite near a byte quota](bugs/overwrite-starved-near-a-byte-quota.md)
+- [Atomic publishes of two tenants deadlocked near their byte quotas](bugs/atomic-publishes-deadlock-near-quotas.md)
 - [A recount reverted a quota that a command of 0.3.0 had changed](bugs/recount-reverted-a-quota.md)
 - [The tombstones of a failed writer held their slots and quota](bugs/tombstones-of-a-failed-writer.md)
 

@@ -607,6 +607,9 @@ Status SessionWriter::charge_atomic(std::span<Publish> publishes, Duration& wait
     total->bytes += block_bytes;
     total->max_block_bytes = std::max(total->max_block_bytes, block_bytes);
   }
+  // A charge stays pending while the next one waits, so all nodes must use the same order.
+  std::ranges::sort(totals, {},
+                    [](const PublishRun& run) { return run.publishes[0].account->tenant; });
   for (const PublishRun& total : totals)
     RACKPOOL_TRY(charge_quota(total, !sections_.is_open(), wait_duration));
   return {};

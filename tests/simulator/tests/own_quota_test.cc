@@ -163,6 +163,44 @@ TEST(OwnQuotaTest, ConcurrentOverwritesNearTheQuotaStarveNoThread) {
   });
 }
 
+// Each tenant has room for one more value.
+TEST(OwnQuotaTest, AtomicPublishesOfTwoTenantsInOppositeOrdersDoNotDeadlock) {
+  constexpr std::size_t kBlockBytes = 4096;
+  constexpr std::array<std::string_view, 2> kTenants{"first", "second"};
+  for (const std::uint32_t node_count : {1, 2}) {
+    Configuration configuration = make_configuration(node_count, 256, 1024);
+    configuration.schedule.round_trip = 1ms;
+    run_rack(configuration, [&](World& world, Rack& rack) {
+      const std::vector<std::byte> value(kBlockBytes - 128);
+      rack.run_on_node(NodeId{0}, [&](Node& node) {
+        Session session = node.open_session().value();
+        for (const std::string_view tenant : kTenants) {
+          EXPECT_TRUE(set_own_quota(session, tenant, 32 * kBlockBytes, /*max_key_count=*/0));
+          int count = 0;
+          while (session.put({tenant, std::to_string(count)}, value)) ++count;
+          EXPECT_TRUE(session.erase({tenant, std::to_string(count - 1)}));
+        }
+      });
+      for (std::uint32_t index = 0; index < kTenants.size(); ++index) {
+        NodeProcess& process = rack.get_process(NodeId{index % node_count});
+        rack.start_application_task(process, "writer", [&, index](Node& node) {
+          Session session = node.open_session().value();
+          const std::string name = std::to_string(index);
+          for (int count = 0; count < 20; ++count) {
+            std::array<Write, 2> writes{
+                {{{kTenants[index], name}, value}, {{kTenants[1 - index], name}, value}}};
+            const Duration start_time = world.scheduler.get_time();
+            const Status status = session.put_atomic(writes);
+            EXPECT_TRUE(status) << status.error().describe();
+            EXPECT_LT(world.scheduler.get_time() - start_time, 2s);
+          }
+        });
+      }
+      rack.wait_for_application_tasks();
+    });
+  }
+}
+
 Configuration make_slow_sweep_configuration() {
   Configuration configuration = make_configuration(1, 64, 1 << 20);
   configuration.schedule.round_trip = 10ms;
