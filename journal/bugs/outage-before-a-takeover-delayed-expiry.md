@@ -25,4 +25,17 @@ the same bytes in both cases, and in the second the wall clock would erase value
 
 **Cost.** Three more loads for each poll of the host table. A busy server now also refreshes the line, so that nodes store reports only during an outage.
 
-**Test.** `test_outage_before_a_takeover_counts`.
+**Still open, as V10.** The model-run review of this fix showed that the remaining delays add up. It killed the server, started a successor with another uptime 0.5 s later,
+and repeated that during one value's lifetime. No value expired early.
+
+| Takeovers | Last successful `get`, after the expiry, in two runs | With the same uptime |
+|---|---|---|
+| 8 | 1.99 s, 1.99 s | -0.01 s |
+| 20 | 5.06 s, 5.21 s | -0.03 s |
+
+That is 0.25 s each, so about five exceed the promised 1 s. With two nodes, an application and longer outages, it was 0.1 s each. A report omits the interval before a process
+first sees the last line, and that after its last report: polls are up to 250 ms apart, and a report must rise by 150 ms. The successor continues from that lower bound, and
+the pool's time never regains the difference. No fix was attempted. Faster polls would reduce each loss, but would not bound their sum.
+
+**Tests.** `test_outage_before_a_takeover_counts`, and the expected failure `NativeHostsTest.RepeatedTakeoversDelayNoExpiryByOverOneSecond`, which drives the meter and
+the clock in virtual time.

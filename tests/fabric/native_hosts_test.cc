@@ -1,6 +1,7 @@
 // Several hosts of one native pool, as identities in this process. tests/native_simulator explores
 // their interleavings.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include <fstream>
@@ -519,6 +520,42 @@ TEST_F(NativeHostsTest, NameHasNoByteThatAnAgentInterprets) {
   PoolStatus status;
   fabric_->add_host_names(status);
   EXPECT_EQ(status.server_host, "%20a%2Cb%0Aaction=on %22$(c)%22%FF");
+}
+
+// A known issue: the assertion inside EXPECT_NONFATAL_FAILURE is expected to fail. `runtime_` has
+// no boot id, so no successor knows the offset from its uptime to the pool's time.
+TEST_F(NativeHostsTest, RepeatedTakeoversDelayNoExpiryByOverOneSecond) {
+  fencing_host_->set_runtime(runtime_);
+  ASSERT_TRUE(table_.register_host(/*is_service=*/true));
+  const NativeLayout layout(survivor_->get_geometry());
+  const PoolOffset line_offset = survivor_->get_geometry().get_control_offset();
+  OutageMeter& meter = fabric_->get_outage_meter();
+  TimeLine line;
+  const auto start_server = [&] {
+    ExecutorClock clock(runtime_, line_offset);
+    clock.ignore_wall_offset();
+    meter.begin_service(clock);
+    line = clock.advance_time(line);
+    std::fstream(pool_.get_path())
+        .seekp(static_cast<std::streamoff>(layout.get_position(line_offset)))
+        .write(reinterpret_cast<const char*>(&line), sizeof line);
+  };
+  // The outages last 16 polls in total. Each begins and ends midway between two polls.
+  const auto measure_lateness = [&](int takeover_count) {
+    const Duration start_offset = runtime_.get_uptime() - line.time;
+    for (int poll_count = 1; poll_count <= 16; ++poll_count) {
+      runtime_.advance_time(kMaxHeartbeatInterval / 2);
+      meter.report_outage(table_.load_hosts());
+      runtime_.advance_time(kMaxHeartbeatInterval / 2);
+      if (poll_count % (16 / takeover_count) == 0) start_server();
+    }
+    return runtime_.get_uptime() - line.time - start_offset;
+  };
+  start_server();
+  EXPECT_LE(measure_lateness(1), 1s);
+  const Duration lateness = measure_lateness(8);
+  EXPECT_GE(lateness, 0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lateness, 1s), "lateness");
 }
 
 }  // namespace
