@@ -200,6 +200,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Another tenant's erases starved a snapshot of release 0.3.0](bugs/previous-release-snapshot-starved.md)
 - [Reads failed, waited or repeated because of expired values](bugs/reads-failed-at-expired-values.md)
 - [A snapshot hid a value that was renewed in time and erased later](bugs/snapshot-hid-a-renewed-value.md)
+- [Concurrent snapshots of expiring keys make each other fail](bugs/concurrent-snapshots-of-expiring-keys.md)
 - [More than 1,024 values followed a `visit` that returned false](bugs/resumed-scan-exceeded-its-bound.md)
 - [A slow snapshot returned an expired value](bugs/slow-snapshot-returned-an-expired-value.md)
 - [A batch saw part of an atomic publish whose keys expire together](bugs/batch-saw-part-of-an-expiring-publish.md)

@@ -9,6 +9,7 @@ committed, and a third client changed another key and then erased the first. The
 
 **Fix.** It hides a version only if it has erased that very version itself, and otherwise repeats its pass.
 
-**Cost.** A snapshot also repeats if another call erases an expired value just after its last pass.
+**Cost.** A snapshot also repeats if another call erases an expired value just after its last pass. So
+[concurrent snapshots can make each other fail](concurrent-snapshots-of-expiring-keys.md).
 
 **Test:** `ExpiryTest.ASnapshotHidesNoKeyThatIsRenewedAndErasedLater`.
