@@ -148,6 +148,14 @@ def test_host_keeps_its_socket_after_down(create_rack, pool):
     expect_promise(new_socket == socket, f"the socket has moved from {socket} to {new_socket}")
 
 
+def test_restart_creates_the_link_to_the_automatic_node(create_rack, pool):
+    host = create_rack()
+    socket = host.get_node_status(start_node(host, pool))["snapshotter_socket"]
+    (host.directory / "nodes/.auto").unlink()
+    host.run_command("fault", "restart", node=0)
+    assert host.get_node_status(0)["snapshotter_socket"] == socket
+
+
 @requires_containers
 def test_containerd_starts_pods_with_its_old_settings_after_down(create_rack, pool, registry):
     host = create_rack()

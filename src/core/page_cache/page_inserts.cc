@@ -17,7 +17,8 @@ auto get_key_parts(const PageWrite* write) { return std::tie(write->key.name, wr
 
 bool needs_two_copies(const PageWrite* write) { return !write->hint || write->keeps_two_copies; }
 
-// Sorts `segments`, and keeps each that has a single copy, once.
+// Sorts `segments`, and keeps each that has a single copy, once. It omits a retained one, since a
+// replaced page would lose that retention.
 void keep_single_copy_segments(Member& member, ArenaVector<SegmentId>& segments) {
   std::ranges::sort(segments);
   segments.erase(std::ranges::unique(segments).begin(), segments.end());
@@ -33,7 +34,9 @@ void keep_single_copy_segments(Member& member, ArenaVector<SegmentId>& segments)
   for (std::size_t index = 0; index < segments.size(); ++index) {
     const SegmentState state{{segments[index], Permission::decode(loads[2 * index].result)},
                              {.auxiliary = loads[2 * index + 1].result}};
-    if (state.is_single_copy()) segments[count++] = segments[index];
+    if (state.is_single_copy() &&
+        !member.page_usage.is_retained(member.segments.load_state(state.id)))
+      segments[count++] = segments[index];
   }
   segments.resize(count);
 }

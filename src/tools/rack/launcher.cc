@@ -410,6 +410,11 @@ Status restart_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
   Result<FileDescriptor> lock = lock_rack(rack, LOCK_SH);
   RACKPOOL_TRY(lock);
   RACKPOOL_TRY(kill_processes(layouts));
+  // Release 0.3.0 has made no link to the directory.
+  if (const std::optional<NodeId> id = find_automatic_id(rack);
+      id && std::ranges::count(detached_ids, *id) != 0) {
+    RACKPOOL_TRY(assign_automatic_directory(rack, *id, *id));
+  }
   return spawn_nodes(rack, detached_ids);
 }
 

@@ -204,6 +204,29 @@ TEST(PageBatch, InsertOfTwoCopiesReplacesSingleOnes) {
   }
 }
 
+TEST(PageBatch, InsertOfTwoCopiesLeavesARetainedPageInItsSegment) {
+  Configuration configuration = make_configuration(2, 256, 1024);
+  configuration.device_count = 3;
+  configuration.has_single_copies = true;
+  run_rack(configuration, [](World& world, Rack& rack) {
+    world.wait_until([&] { return world.devices->is_settled(); }, "scenario",
+                     [] { return "the pool does not become redundant"; });
+    rack.run_on_node(NodeId{0}, [](Node& node) {
+      Session session = node.open_session().value();
+      Member& member = detail::Access::get_state(session).get_member();
+      PageWrite write{{"", "a"}, to_bytes("a"), 1};
+      ASSERT_TRUE(page_cache::insert_pages(session, {&write, 1}));
+      const SegmentId segment = write.segment.value();
+      ASSERT_TRUE(member.segments.load_state(segment).is_single_copy());
+      member.page_usage.retain_segments({&segment, 1}, std::chrono::seconds(30));
+
+      write.hint.reset();
+      ASSERT_TRUE(page_cache::insert_pages(session, {&write, 1}));
+      EXPECT_EQ(write.result, false);
+    });
+  });
+}
+
 // The simulated clock counts round trips. Each page needs a segment of its own.
 TEST(PageBatch, ClaimsInDifferentShardsOverlap) {
   constexpr std::uint64_t kThreadCount = 4;
