@@ -13,3 +13,6 @@ Giving every such host the directory `nodes/0` lost: it would move the documente
 A host that gets a `node.id` after `down` needs new settings, even for its earlier id.
 
 **Tests:** `test_host_keeps_its_socket_after_down` and `test_containerd_starts_pods_with_its_old_settings_after_down`. `test_node_is_installed_upgraded_and_returned_to_overlayfs` passes with a real kubelet; an upgrade of the chart from 0.3.0 was not run.
+
+The review of the fixes, a model-run test, found that an upgrade by `fault restart` created no link. A restart now creates it
+(`test_restart_creates_the_link_to_the_automatic_node`).

@@ -138,3 +138,15 @@ The tests with `SocketlessClient` were listed here in error: their clock was con
 
 **Not verified:** 1,000 nodes; a failover or drain at 48 GiB; located reads in the simulator's random workload. Most new unit tests of
 batches, predictions and overloaded devices were not seen to fail without their change. The spin cutoff, the lease's early connection and the delay of map polls have no test.
+
+## From the fixes of quotas, leases and loads
+
+- Seen: `get_batch` of 5,000 to 20,000 expiring atomic versions takes 10 to 13 s on delayed links; 0.3.0 took 3 to 6 s, with torn results. Killing a large frame's loader
+  caused four downloads for three repositories. Two of three indexed images with uncompressed gzip blocks did not start lazily, and logged no warning.
+- Seen once each on a loaded machine: a fence of a TCP node with 150 threads, asynchronous puts of 17.7 s in a pool that was 96% full, and a contended pipeline of 31 s under jitter.
+- A successor does not know a killed executor's written lines beyond [its table's bounds](successor-forgets-written-lines.md), or after a logout. The promises do not say so.
+- A replaced page of a running container loses its rank until the next renewal. Jitter on a link might count as a stall of all nodes.
+- With an operator's etcd, two simultaneous failures on disjoint shards stall the pool, and racks that share it and their first two addresses may refuse each other's creation.
+- D8: a second reader accepts the argument for a pool's creation and for nodes without state. For applications without a daemon it is a trade-off.
+- The installer still deletes a local tag inside the pulled repository. More than eight forged names may still hide a real image. The chart's upgrade from 0.3.0 was not run.
+- No fix was timed on a quiet machine. The cause of one abort in `test_open_watches_outlast_the_time_to_live_at_a_full_quota_and_in_a_failover` is unknown.

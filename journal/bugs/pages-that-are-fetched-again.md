@@ -18,6 +18,9 @@ erase takes its own round trips, and a full pool would lose the page.
 **Open.** Pages that no load inserts again keep one copy: those of an image that was pooled before `images.page_copies` was raised
 (`test_pooled_image_gets_two_copies_after_the_setting_is_raised`), and by the code those that a rebuild reuses. That needs a background copy, which was not tried.
 
+The review of the fixes, a model-run test, found that a replaced page lost its segment's retention: another tenant's zstd pull then evicted 28 to 40% of a
+pinned image. A page of a retained segment is no longer replaced, and keeps one copy (`PageBatch.InsertOfTwoCopiesLeavesARetainedPageInItsSegment`).
+
 ## I20: a mapped file that exceeds the container's memory limit
 
 A process in a cgroup of 32 MiB read single bytes of a mapped file of 64 MiB at random, for 2 s, in one run each:

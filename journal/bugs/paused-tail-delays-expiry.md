@@ -31,3 +31,7 @@ completed runs showed it. On a loaded machine, the pause can exclude the tail fi
 **Cost.** One system call for each record with a time at a tail over TCP.
 
 **Tests.** `TimeFailoverTest.PauseOfATailThatTakesOverDelaysNoExpiry`, `PausedTailReceivesTheTimeUntilItsHeadDies` and `SocketCallsTest`.
+
+**What remains (V9).** The review of the fixes, a model-run test, killed and restarted random devices about 54 times while it paused others, on hosts with
+different uptimes. Values were then readable 1.76 and 2.25 s late, against 4 ms without the pauses and 1 ms with 0.3.0. `measure_min_silence` subtracts
+250 ms for the lag of the kernel's jiffies, and a tail that takes over keeps that deficit. A measured margin was not tried.
