@@ -45,7 +45,9 @@ The steps, one `file` run each, on a machine that other work kept between 0 and 
 ## What remains
 
 - **Over TCP,** the runs used 28 of 32 cores. Nearly all false fences came in two or three bursts, in each of which up to 870 nodes missed a renewal within one second. The cause was not found.
-  One burst on the busy machine, of 376 nodes, came 3.8 s after a device's fault began. An earlier run, before these fixes, had 522 false fences; the two versions were not compared on one machine.
+  0.3.0 has them too. In the first 48 s of three alternating runs on the quiet machine, the nodes' logs had 857, 740 and 28 such fences with 0.3.0, whose last two runs failed and ended after 27 s,
+  and 727, 702 and 1,597 with the fixes. Each burst came 3 to 5 s after a device's fault began, so after its failover and about when the device returned.
+  The next thing to test: `ShardClient::probe_devices` then makes every node's lease thread compute a handshake, at the same real-time priority as the devices' loops of leases.
 - The live check of `torture` measures a blocked call from the start of the client's previous record. It thus ended two runs for a "call" of over 20 s that was two or three calls of at most 12.1 s. It is unchanged.
 
 ## Costs
