@@ -42,6 +42,8 @@ The steps, one `file` run each, on a machine that other work kept between 0 and 
 | The same, with faults for 45 s | 10 | 219 | 13.1 s |
 | All five, with faults for 45 s | 0 | 0 | 9.3 s |
 
+J17's own load, of 32 nodes in a pool that is 86% full, then passed once on cores without idle time: 57,707 puts, none refused, and the longest took 0.18 s.
+
 ## What remains
 
 - **Over TCP,** the runs used 28 of 32 cores. Nearly all false fences came in two or three bursts, in each of which up to 870 nodes missed a renewal within one second. The cause was not found.
