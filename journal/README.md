@@ -569,6 +569,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A lazy read kept its denial after a successful pull](bugs/lazy-read-failed-after-a-repeated-pull.md)
 - [During an outage, a start with a rebuilt layer waited for every retry](bugs/outage-pull-checked-a-rebuilt-layer.md)
 - [A fill of a deleted repository ignored the tenant's verified copy of its layer](bugs/fill-ignored-a-layer-of-another-repository.md)
+- [While its registry is silent, a fill ignores the tenant's verified layer (open, I25)](bugs/silent-registry-hides-a-verified-layer.md)
+- [A lazy read outlasts `images.retry_timeout` while its layer is truncated (open, I24)](bugs/truncated-layer-extends-a-lazy-read.md)
 - [After a restart during a fill, an evicted index hid pooled pages](bugs/evicted-index-hid-the-pages-of-a-fill.md)
 - [With unwritable records, a lazily started container got `EIO`](bugs/unrecorded-verdict-failed-a-lazy-read.md)
 - [Zero-copy layers are verified only once](bugs/zero-copy-layers-are-verified-once.md)

@@ -35,3 +35,7 @@ completed runs showed it. On a loaded machine, the pause can exclude the tail fi
 **What remains (V9).** The review of the fixes, a model-run test, killed and restarted random devices about 54 times while it paused others, on hosts with
 different uptimes. Values were then readable 1.76 and 2.25 s late, against 4 ms without the pauses and 1 ms with 0.3.0. `measure_min_silence` subtracts
 250 ms for the lag of the kernel's jiffies, and a tail that takes over keeps that deficit. A measured margin was not tried.
+
+V9 has no test, because a single takeover did not show it reliably. The attempt paused the root's tail and the third device, so that etcd could exclude neither, started a put
+with an expiry, killed the head 0.7 s later, and resumed both after another 0.7 s. Three runs lost under 6 ms. With 0.7 s of idleness before the pauses, so that the node's sample of the time was stale,
+one run lost 0.33 s and one under 4 ms. In the third, a wait of 30 s timed out, probably that for the next successful put; with all three devices faulted, its cause was not examined.

@@ -26,6 +26,10 @@ class SlowProxy(socketserver.ThreadingTCPServer):
     def record_request(self, request):
         self.requests.append((time.monotonic(), request))
 
+    def build_response(self, request):
+        """Returns None to forward `request`, or the last bytes to send on its connection."""
+        return None
+
     def list_request_times(self, text):
         """Returns the monotonic times of the requests that contain `text`."""
         return [arrival_time for arrival_time, request in self.requests if text.encode() in request]
@@ -49,4 +53,7 @@ class ProxyHandler(socketserver.BaseRequestHandler):
                     time.sleep(len(data) / self.server.bytes_per_second)
                 else:
                     self.server.record_request(data)
+                    if (response := self.server.build_response(data)) is not None:
+                        self.request.sendall(response)
+                        return
                     target.sendall(data)
