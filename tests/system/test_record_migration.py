@@ -4,6 +4,7 @@ Each archive has the files of a node with the two images of IMAGES: the first at
 the second under the snapshot "container". Their registry no longer exists.
 """
 
+import fcntl
 import itertools
 import json
 import os
@@ -62,6 +63,14 @@ int unlink(const char* path) {
   return syscall(SYS_unlink, path);
 }
 """
+
+
+@pytest.fixture(autouse=True)
+def serialize_tests():
+    """A node takes any mount of a tree's number for its own, and the archives fix those numbers."""
+    with open(__file__, "rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
 
 
 def push_contents(rack, registry):

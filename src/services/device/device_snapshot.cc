@@ -204,7 +204,7 @@ Status consume_snapshot(const fs::path& memory_directory, const fs::path& snapsh
     RACKPOOL_TRY(copy_replicas(replicas, memory_directory, ::geteuid()));
     RACKPOOL_TRY(write_owned_map(memory_directory, *map, ::geteuid()));
   }
-  if (is_unused(snapshot_record)) {
+  if (snapshot_record && is_unused(snapshot_record)) {
     for (const OpenReplica& replica : replicas) {
       const auto record = open_session_record(replica.file);
       if (!has_error(record, ErrorCode::corrupt)) RACKPOOL_TRY(record);

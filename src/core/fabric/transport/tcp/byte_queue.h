@@ -1,8 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdlib>
 #include <cstring>
 #include <memory>
+#include <new>
+#include <tuple>
 #include <utility>
 
 #include "rackpool/types.h"
@@ -45,19 +48,26 @@ class ByteQueue {
   }
 
  private:
+  struct Deleter {
+    void operator()(std::byte* memory) const { std::free(memory); }
+  };
+
   void move_to_front(std::size_t required_bytes) {
     const Bytes queued = get_bytes();
-    std::unique_ptr<std::byte[]> previous;
-    if (required_bytes > capacity_) {
-      capacity_ = std::max(required_bytes, capacity_ + capacity_ / 2);
-      previous = std::exchange(memory_, std::make_unique_for_overwrite<std::byte[]>(capacity_));
-    }
-    if (!queued.empty()) std::memmove(memory_.get(), queued.data(), queued.size());
+    if (begin_ != 0) std::memmove(memory_.get(), queued.data(), queued.size());
     begin_ = 0;
     end_ = queued.size();
+    if (required_bytes <= capacity_) return;
+    const std::size_t capacity = std::max(required_bytes, capacity_ + capacity_ / 2);
+    // It remaps a large block, so that the old and the new one never exist together.
+    void* const memory = std::realloc(memory_.get(), capacity);
+    if (memory == nullptr) throw std::bad_alloc();
+    std::ignore = memory_.release();
+    memory_.reset(static_cast<std::byte*>(memory));
+    capacity_ = capacity;
   }
 
-  std::unique_ptr<std::byte[]> memory_;
+  std::unique_ptr<std::byte, Deleter> memory_;
   std::size_t capacity_ = 0;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
