@@ -87,3 +87,10 @@ checks that the offered load omits the faults, resumes, and covers the lookups t
 To find more of these, the tests in real time ran once on eight cores, beside a real-time thread on each that took 35 to 45% in bursts of up to 400 ms. Guests,
 packages and `torture` were left out. Of 6,746 jobs, nine failed: five of the slow loader, `SingleDownloadTest`, one in which containerd dropped a short container's output, and
 two more that expected full segments.
+
+A whole run on 18 cores then failed two of 7,922 tests, without steal time.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_most_and_longest_keys_are_watched_read_and_erased` | The threads that renew watches raised the gateway's peak from 301 MiB to 314 or 331, against the test's cap of 321 | A byte queue grows by `realloc`, which needs no second block: 231 MiB. The cap is unchanged |
+| `test_mount_and_snapshot_of_a_release_open_with_their_owners` | By the code, a concurrent test's mount of the same stored tree number counted as a volume of this tree. 48 runs beside each other did not repeat it | The tests of those archives hold a file lock |
