@@ -149,4 +149,6 @@ batches, predictions and overloaded devices were not seen to fail without their 
 - With an operator's etcd, two simultaneous failures on disjoint shards stall the pool, and racks that share it and their first two addresses may refuse each other's creation.
 - D8: a second reader accepts the argument for a pool's creation and for nodes without state. For applications without a daemon it is a trade-off.
 - The installer still deletes a local tag inside the pulled repository. More than eight forged names may still hide a real image. The chart's upgrade from 0.3.0 was not run.
-- No fix was timed on a quiet machine. The cause of one abort in `test_open_watches_outlast_the_time_to_live_at_a_full_quota_and_in_a_failover` is unknown.
+- On a quiet machine, three alternating runs of `commit_benchmark --seconds 1.5 --keys 1000000` compared 169e0cbf with d6c595f1. Beside single puts, lookups went from 19.3-20.0M/s to
+  19.2-19.9M/s on `file`, from 17.0-18.8M/s to 14.3-19.4M/s on `native`, and from 5.4-5.7M/s to 4.9-5.9M/s on four devices. Puts alone, TCP and starts were not timed.
+- The cause of one abort in `test_open_watches_outlast_the_time_to_live_at_a_full_quota_and_in_a_failover` is unknown.

@@ -121,6 +121,11 @@ TEST_F(PlaceholderTest, ItSurvivesCleaningAndGrowth) {
   // Each node overwrites more than the pool holds.
   for (int index = 0; index < 1500; ++index)
     ASSERT_THAT((index % 2 == 0 ? owner_ : session_)->put(kOtherKey, to_bytes(value)), IsOk());
+  // Until the cleaning ends, growth can count the overwritten values as live.
+  ASSERT_TRUE(wait_until([this] {
+    const PoolStatus status = get_status();
+    return status.free_segment_bytes > status.capacity_bytes / 2;
+  }));
   ASSERT_THAT(session_->grow_index(16'384), IsOk());
   EXPECT_EQ(load_stored_version(), version);
   EXPECT_THAT(session_->get(kKey, {}), FailsWith(ErrorCode::not_found));
