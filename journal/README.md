@@ -209,6 +209,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A copy of a rack directory destroyed the original's devices](bugs/copies-of-a-rack-directory.md)
 - [A recorded list of devices overrode a moved address](bugs/recorded-list-overrode-the-map.md)
 - [Index growth is refused after a burst of overwrites](bugs/growth-after-a-burst-of-overwrites.md)
+- [An upgrade with a reboot delays expiry](bugs/upgrade-with-a-reboot-delays-expiry.md)
 - [A teardown in id order prevents a smaller pool](bugs/teardown-in-id-order.md)
 - [Devices lost their pool at a restart after a logout, and repaired nothing](bugs/devices-after-a-logout.md)
 - [A snapshot delayed other tenants' writes](bugs/snapshot-delayed-other-tenants.md)
